@@ -29,7 +29,9 @@ final class SettingsHistory {
     /** Empty on a new disk, and on one of a release that did not store the settings. */
     private byte[] storedRow = {};
 
+    /** The lifetimes of an earlier network file, or 0 if they were no longer than the current ones. */
     private long maxServiceLifetimeMillis;
+
     private long maxRouterLifetimeMillis;
     private boolean routingChanged;
     private boolean migrationPending;
@@ -63,7 +65,9 @@ final class SettingsHistory {
 
     /** Returns the longest lifetime of {@code type} under which a record that is still live may have been saved. */
     long getMaxLifetimeMillis(RecordType type) {
-        return type == RecordType.SERVICE ? maxServiceLifetimeMillis : maxRouterLifetimeMillis;
+        return Math.max(
+                parameters.getLifetimeMillis(type),
+                type == RecordType.SERVICE ? maxServiceLifetimeMillis : maxRouterLifetimeMillis);
     }
 
     /** A record of a shortened lifetime must outlast the versions of the former lifetime that it supersedes (R2). */
@@ -75,11 +79,16 @@ final class SettingsHistory {
     List<RoutingKey> getRoutingKeys(SignedRecord record) {
         RecordHeader header = record.getHeader();
         return network.getRoutingKeys(
-                environment.crypto(), record, header.publishTimeMillis() + getMaxLifetimeMillis(header.type()));
+                environment.crypto(),
+                record,
+                Math.max(
+                        parameters.getLatestExpiryMillis(header),
+                        header.publishTimeMillis() + getMaxLifetimeMillis(header.type())));
     }
 
     long getMaxRetentionMillis() {
-        return Math.max(maxServiceLifetimeMillis, maxRouterLifetimeMillis) + 2 * parameters.maxClockSkewMillis();
+        return Math.max(getMaxLifetimeMillis(RecordType.SERVICE), getMaxLifetimeMillis(RecordType.ROUTER))
+                + 2 * parameters.maxClockSkewMillis();
     }
 
     /** Returns whether live records may have been saved under other routing keys than they have now. */
@@ -100,9 +109,7 @@ final class SettingsHistory {
     /** Stores the current settings, once the other floodfills have confirmed them. {@code expiryListener} runs when the history is dropped. */
     void confirmSettings(Runnable expiryListener) {
         saveRow();
-        if (routingChanged
-                || maxServiceLifetimeMillis > parameters.serviceLifetimeMillis()
-                || maxRouterLifetimeMillis > parameters.routerLifetimeMillis()) {
+        if (routingChanged || maxServiceLifetimeMillis > 0 || maxRouterLifetimeMillis > 0) {
             expireAt(environment.clock().getRunningMillis() + getMaxRetentionMillis(), expiryListener);
         }
     }
@@ -126,13 +133,14 @@ final class SettingsHistory {
     }
 
     private void resetLifetimes() {
-        maxServiceLifetimeMillis = parameters.serviceLifetimeMillis();
-        maxRouterLifetimeMillis = parameters.routerLifetimeMillis();
+        maxServiceLifetimeMillis = 0;
+        maxRouterLifetimeMillis = 0;
     }
 
     /** No valid record has a longer lifetime than {@link RecordValidator} allows, so such a value is damage. Each of its epochs would cost a hash per record. */
     private void raiseLifetime(RecordType type, long lifetimeMillis) {
-        if (lifetimeMillis > parameters.getLifetimeMillis(type) + RecordValidator.MAX_LIFETIME_EXCESS_MILLIS) {
+        if (lifetimeMillis <= parameters.getLifetimeMillis(type)
+                || lifetimeMillis > parameters.getLifetimeMillis(type) + RecordValidator.MAX_LIFETIME_EXCESS_MILLIS) {
             return;
         }
         if (type == RecordType.SERVICE) {
@@ -145,8 +153,8 @@ final class SettingsHistory {
     private void saveRow() {
         byte[] row = new ByteWriter()
                 .writeBytes(settings.encode())
-                .writeLong(maxServiceLifetimeMillis)
-                .writeLong(maxRouterLifetimeMillis)
+                .writeLong(getMaxLifetimeMillis(RecordType.SERVICE))
+                .writeLong(getMaxLifetimeMillis(RecordType.ROUTER))
                 .writeBoolean(routingChanged)
                 .writeBoolean(migrationPending)
                 .toByteArray();

@@ -77,7 +77,7 @@ final class HostCoordinator implements PublicationListener {
     private final HostRole role;
     private final ServiceRecord record;
     private final PublicationListener listener;
-    private final long lifetimeMillis;
+
     private final double takeoverFraction;
     private final Backoff backoff;
     private Cancellable checkTimer = Cancellable.NONE;
@@ -150,7 +150,7 @@ final class HostCoordinator implements PublicationListener {
         this.role = role;
         this.record = record;
         this.listener = listener;
-        lifetimeMillis = context.network().parameters().serviceLifetimeMillis();
+
         takeoverFraction = context.environment().random().nextDouble(MIN_TAKEOVER_FRACTION, MAX_TAKEOVER_FRACTION);
         backoff = new Backoff(context.environment().random(), 1000, 24_000);
     }
@@ -182,7 +182,7 @@ final class HostCoordinator implements PublicationListener {
             return;
         }
         // Even if every check fails, a record that is live now has lapsed by then.
-        takeoverMillis = Math.min(takeoverMillis, getWallTimeMillis() + lifetimeMillis);
+        takeoverMillis = Math.min(takeoverMillis, getWallTimeMillis() + getLifetimeMillis());
         // The first result may take a check and a publish, but has the timeout of one call.
         firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
         checkRecord();
@@ -213,7 +213,7 @@ final class HostCoordinator implements PublicationListener {
                 || !VersionStamp.read(waitPayload).equals(knownStamp)) {
             return false;
         }
-        takeoverMillis = getWallTimeMillis() + lifetimeMillis;
+        takeoverMillis = getWallTimeMillis() + getLifetimeMillis();
         firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
         resumeWaiting(new RecordProbe.Version(knownStamp, waitPayload.readLong(), waitPayload.readLong(), null));
         return true;
@@ -307,7 +307,7 @@ final class HostCoordinator implements PublicationListener {
                 replaced.remove().endWithResult(result);
             }
             HostCoordinator latest = latestCoordinator.get();
-            latest.readersKnownUntilMillis = getWallTimeMillis() + lifetimeMillis;
+            latest.readersKnownUntilMillis = getWallTimeMillis() + getLifetimeMillis();
             if (policy == ReaderPolicy.WIDEN && latest.isWideningInherited && latest.wideningMillis == wideningMillis) {
                 latest.policy = ReaderPolicy.KEEP_RESTRICTION;
             }
@@ -415,13 +415,13 @@ final class HostCoordinator implements PublicationListener {
                 // readers.
                 || (shownRecord != null && shownRecord.getBody().length > 0);
         if (areReadersKnown) {
-            readersKnownUntilMillis = nowMillis + lifetimeMillis;
+            readersKnownUntilMillis = nowMillis + getLifetimeMillis();
         }
         return areReadersKnown || policy == ReaderPolicy.WIDEN;
     }
 
     private long computeTakeoverMillis(RecordProbe.Version version) {
-        long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (lifetimeMillis * takeoverFraction));
+        long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (getLifetimeMillis() * takeoverFraction));
         return version.lapseAtMillis() - Math.min(marginMillis, version.lifetimeMillis() / 2);
     }
 
@@ -582,10 +582,14 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private long drawDelayMillis(double minFraction, double maxFraction) {
-        return (long) (lifetimeMillis * context.environment().random().nextDouble(minFraction, maxFraction));
+        return (long) (getLifetimeMillis() * context.environment().random().nextDouble(minFraction, maxFraction));
     }
 
     private long getWallTimeMillis() {
         return context.environment().clock().getWallTimeMillis();
+    }
+
+    private long getLifetimeMillis() {
+        return context.network().parameters().serviceLifetimeMillis();
     }
 }

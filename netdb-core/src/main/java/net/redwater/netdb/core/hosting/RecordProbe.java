@@ -152,7 +152,7 @@ final class RecordProbe {
         // Readers refuse a record beyond the network's lifetime, which may have been shortened since it was signed.
         long expiresAtMillis = Math.min(
                 header.expiresAtMillis(),
-                header.publishTimeMillis() + context.network().parameters().getLifetimeMillis(header.type()));
+                context.network().parameters().getExpiryMillis(header.type(), header.publishTimeMillis()));
         long lapseAtMillis = body instanceof ServiceRecord service
                 ? service.entryPoints().stream()
                         .mapToLong(entryPoint -> Math.min(entryPoint.expiresAtMillis(), expiresAtMillis))

@@ -249,7 +249,7 @@ final class RecordSigner {
     long computePlacementEndMillis(SignedRecord record) {
         RecordHeader header = record.getHeader();
         return Math.max(
-                header.publishTimeMillis() + parameters.getLifetimeMillis(header.type()),
+                parameters.getLatestExpiryMillis(header),
                 Math.min(observedExpiryMillis, header.publishTimeMillis() + observedLifetimeMillis));
     }
 

@@ -13,13 +13,14 @@ import org.bouncycastle.util.encoders.Base32;
 enum KeyText {
     SERVICE_ADDRESS("service address", "8da400", ServiceAddress.TEXT_LENGTH),
     CLIENT_KEY("client key", "8d852000", 64),
-    CLIENT_PUBLIC_KEY("client public key", "8d84f000", 64);
+    CLIENT_PUBLIC_KEY("client public key", "8d84f000", 64),
+    OPERATOR_KEY("operator key", "8d9cf000", 64);
 
     private static final Pattern ALPHABET = Pattern.compile("[a-zA-Z2-7]*");
 
     private final String description;
 
-    /** Makes the texts start with "rwsa", "rwcs" and "rwcp", and pads them to whole base32 characters. */
+    /** Makes the texts start with "rwsa", "rwcs", "rwcp" and "rwop", and pads them to whole base32 characters. */
     private final String prefixHex;
 
     private final int length;

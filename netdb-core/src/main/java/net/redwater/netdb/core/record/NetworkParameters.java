@@ -1,27 +1,67 @@
 package net.redwater.netdb.core.record;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.runtime.Clock;
 import net.redwater.netdb.core.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The constants that all routers of a network share.
- *
- * @param maxClockSkewMillis the largest tolerated difference between two routers' clocks
- * @param addressPrefixRules whether relays of a tunnel and floodfills are limited per address prefix
+ * The values that all routers of a network share. Those of a network file are constants. Within a running router, the probation and the
+ * lifetimes follow the {@linkplain #withChanges operators' changes}, so they must be read at each use. Compared by the file's values.
  */
-public record NetworkParameters(
-        long networkId,
-        long probationMillis,
-        long serviceLifetimeMillis,
-        long routerLifetimeMillis,
-        long maxClockSkewMillis,
-        boolean addressPrefixRules) {
-    public NetworkParameters {
+public final class NetworkParameters {
+    private record Values(
+            long networkId,
+            long probationMillis,
+            long serviceLifetimeMillis,
+            long routerLifetimeMillis,
+            long maxClockSkewMillis,
+            boolean addressPrefixRules) {
+        long getLifetimeMillis(RecordType type) {
+            return type == RecordType.SERVICE ? serviceLifetimeMillis : routerLifetimeMillis;
+        }
+    }
+
+    private final Values initial;
+    private final Supplier<List<ParameterChange>> changes;
+    private final LongSupplier wallClock;
+
+    /**
+     * Creates constant parameters.
+     *
+     * @param maxClockSkewMillis the largest tolerated difference between two routers' clocks
+     * @param addressPrefixRules whether relays of a tunnel and floodfills are limited per address prefix
+     */
+    public NetworkParameters(
+            long networkId,
+            long probationMillis,
+            long serviceLifetimeMillis,
+            long routerLifetimeMillis,
+            long maxClockSkewMillis,
+            boolean addressPrefixRules) {
+        this(
+                new Values(
+                        networkId,
+                        probationMillis,
+                        serviceLifetimeMillis,
+                        routerLifetimeMillis,
+                        maxClockSkewMillis,
+                        addressPrefixRules),
+                List::of,
+                () -> 0);
         requireAtLeast("probation", probationMillis, 0);
         requireAtLeast("service lifetime", serviceLifetimeMillis, 1000);
         requireAtLeast("router lifetime", routerLifetimeMillis, 1000);
         requireAtLeast("max clock skew", maxClockSkewMillis, 1000);
+    }
+
+    private NetworkParameters(Values initial, Supplier<List<ParameterChange>> changes, LongSupplier wallClock) {
+        this.initial = initial;
+        this.changes = changes;
+        this.wallClock = wallClock;
     }
 
     public static NetworkParameters createDefault(long networkId) {
@@ -34,13 +74,83 @@ public record NetworkParameters(
                 true);
     }
 
-    /** Returns the prologue that binds a Noise handshake to this network. */
-    public byte[] createNoisePrologue() {
-        return new ByteWriter(Long.BYTES).writeLong(networkId).toByteArray();
+    /** Returns a view of these parameters with {@code newChanges}, oldest first, at the time of {@code newWallClock}. */
+    public NetworkParameters withChanges(Supplier<List<ParameterChange>> newChanges, LongSupplier newWallClock) {
+        return new NetworkParameters(initial, newChanges, newWallClock);
     }
 
+    /** Returns the constants of the network file. */
+    public NetworkParameters getInitial() {
+        return withChanges(List::of, () -> 0);
+    }
+
+    public long networkId() {
+        return initial.networkId();
+    }
+
+    public long probationMillis() {
+        long probationMillis = initial.probationMillis();
+        for (ParameterChange change : changes.get()) {
+            if (change.effectiveAtMillis() <= wallClock.getAsLong()) {
+                probationMillis = change.probationMillis();
+            }
+        }
+        return probationMillis;
+    }
+
+    public long serviceLifetimeMillis() {
+        return getLifetimeMillis(RecordType.SERVICE);
+    }
+
+    public long routerLifetimeMillis() {
+        return getLifetimeMillis(RecordType.ROUTER);
+    }
+
+    public long maxClockSkewMillis() {
+        return initial.maxClockSkewMillis();
+    }
+
+    public boolean addressPrefixRules() {
+        return initial.addressPrefixRules();
+    }
+
+    /** Returns the prologue that binds a Noise handshake to this network. */
+    public byte[] createNoisePrologue() {
+        return new ByteWriter(Long.BYTES).writeLong(networkId()).toByteArray();
+    }
+
+    /** Returns the longest lifetime of a record that any router may sign or retain now. Near a change, that is the longer of both values. */
     public long getLifetimeMillis(RecordType type) {
-        return type == RecordType.SERVICE ? serviceLifetimeMillis : routerLifetimeMillis;
+        List<ParameterChange> currentChanges = changes.get();
+        return currentChanges.isEmpty()
+                ? initial.getLifetimeMillis(type)
+                : getLongestLifetimeMillis(currentChanges, type, wallClock.getAsLong());
+    }
+
+    /**
+     * Returns when a record expires that is dated {@code publishTimeMillis}. That never decreases with the date, so no version expires before
+     * its predecessor (R2): after a lifetime is shortened, records expire no earlier than the last ones of the former lifetime.
+     */
+    public long getExpiryMillis(RecordType type, long publishTimeMillis) {
+        long lifetimeMillis = initial.getLifetimeMillis(type);
+        long formerExpiryMillis = Long.MIN_VALUE;
+        List<ParameterChange> currentChanges = changes.get();
+        for (int index = 0; index < currentChanges.size(); index++) {
+            ParameterChange change = currentChanges.get(index);
+            if (change.effectiveAtMillis() <= publishTimeMillis) {
+                formerExpiryMillis = Math.max(formerExpiryMillis, change.effectiveAtMillis() + lifetimeMillis);
+                lifetimeMillis = change.getLifetimeMillis(type);
+            }
+        }
+        return Math.max(formerExpiryMillis, publishTimeMillis + lifetimeMillis);
+    }
+
+    /** Returns the expiry for which {@code header} is placed and retained. An older version may be dated a skew later, with a longer lifetime. */
+    public long getLatestExpiryMillis(RecordHeader header) {
+        long skewMillis = maxClockSkewMillis();
+        return Math.max(
+                getExpiryMillis(header.type(), header.publishTimeMillis()),
+                getExpiryMillis(header.type(), header.publishTimeMillis() + skewMillis) - skewMillis);
     }
 
     /**
@@ -48,11 +158,22 @@ public record NetworkParameters(
      * from a clock that is ahead by the skew, and a reader's clock may be behind by as much.
      */
     public long getRetentionMillis(RecordType type) {
-        return getLifetimeMillis(type) + 2 * maxClockSkewMillis;
+        return getLifetimeMillis(type) + 2 * maxClockSkewMillis();
     }
 
     public long getMaxRetentionMillis() {
         return Math.max(getRetentionMillis(RecordType.SERVICE), getRetentionMillis(RecordType.ROUTER));
+    }
+
+    /** Returns the least {@link #getMaxRetentionMillis} of the last {@code durationMillis}, so that no change revives an expired lease (R15). */
+    public long getShortestMaxRetentionMillis(long durationMillis) {
+        long nowMillis = wallClock.getAsLong();
+        // The retention rises only just before a change, so it is least at such a time or now.
+        return changes.get().stream()
+                .mapToLong(change -> change.effectiveAtMillis() - getChangeMarginMillis() - 1)
+                .filter(timeMillis -> timeMillis < nowMillis && nowMillis - timeMillis <= durationMillis)
+                .map(timeMillis -> withChanges(changes, () -> timeMillis).getMaxRetentionMillis())
+                .reduce(getMaxRetentionMillis(), Math::min);
     }
 
     /**
@@ -60,11 +181,11 @@ public record NetworkParameters(
      * one, but no reader accepts it then, because a version that has superseded it may have been forgotten (R2).
      */
     public boolean hasExceededLifetime(RecordHeader header, long wallTimeMillis) {
-        return wallTimeMillis >= header.publishTimeMillis() + getLifetimeMillis(header.type());
+        return wallTimeMillis >= getExpiryMillis(header.type(), header.publishTimeMillis());
     }
 
     public boolean isRetained(RecordHeader header, long wallTimeMillis) {
-        return wallTimeMillis < header.publishTimeMillis() + getRetentionMillis(header.type());
+        return wallTimeMillis < getLatestExpiryMillis(header) + 2 * maxClockSkewMillis();
     }
 
     /** Returns whether {@code header} has an expired version in the delegations' range, which a lower one may supersede. */
@@ -105,7 +226,42 @@ public record NetworkParameters(
 
     /** Applies {@link VersionTerms#isResumedAfter} with this network's clock skew. */
     public boolean isResumedAfter(VersionTerms later, VersionTerms earlier, long wallTimeMillis) {
-        return later.isResumedAfter(earlier, wallTimeMillis, maxClockSkewMillis);
+        return later.isResumedAfter(earlier, wallTimeMillis, maxClockSkewMillis());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return object instanceof NetworkParameters other && initial.equals(other.initial);
+    }
+
+    @Override
+    public int hashCode() {
+        return initial.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return initial.toString();
+    }
+
+    private long getLongestLifetimeMillis(List<ParameterChange> currentChanges, RecordType type, long nowMillis) {
+        long lifetimeMillis = initial.getLifetimeMillis(type);
+        long formerLifetimeMillis = 0;
+        for (ParameterChange change : currentChanges) {
+            if (nowMillis < change.effectiveAtMillis() - getChangeMarginMillis()) {
+                break;
+            }
+            if (nowMillis < change.effectiveAtMillis() + lifetimeMillis + getChangeMarginMillis()) {
+                formerLifetimeMillis = Math.max(formerLifetimeMillis, lifetimeMillis);
+            }
+            lifetimeMillis = change.getLifetimeMillis(type);
+        }
+        return Math.max(formerLifetimeMillis, lifetimeMillis);
+    }
+
+    /** A record may be dated a skew ahead, is placed for a version that is dated another skew later, and is retained for two. */
+    private long getChangeMarginMillis() {
+        return 3 * maxClockSkewMillis();
     }
 
     private static void requireAtLeast(String name, long millis, long minMillis) {

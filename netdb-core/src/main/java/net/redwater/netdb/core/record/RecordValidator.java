@@ -24,9 +24,10 @@ public final class RecordValidator {
     /** Returns the record in {@code bytes} if it is authentic and has not expired. */
     public SignedRecord validateLive(byte[] bytes) throws InvalidRecordException {
         SignedRecord record = validateAuthentic(bytes);
+        long publishTimeMillis = record.getHeader().publishTimeMillis();
         requireLifetime(
                 record.getHeader(),
-                parameters.getLifetimeMillis(record.getHeader().type()));
+                parameters.getExpiryMillis(record.getHeader().type(), publishTimeMillis) - publishTimeMillis);
         Delegation delegation = record.getHeader().delegation();
         require(
                 delegation == null

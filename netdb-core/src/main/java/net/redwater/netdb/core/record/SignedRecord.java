@@ -4,6 +4,7 @@ import java.util.Arrays;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /** A well-formed record: header, signature and body. Only {@link RecordValidator} tells whether it is valid. Immutable. */
 public final class SignedRecord {
@@ -65,7 +66,7 @@ public final class SignedRecord {
                         version,
                         publishTimeMillis,
                         Math.min(
-                                publishTimeMillis + parameters.getLifetimeMillis(type),
+                                parameters.getExpiryMillis(type, publishTimeMillis),
                                 delegation == null ? Long.MAX_VALUE : delegation.getExpiresAtMillis()),
                         crypto.hash(body),
                         delegation,

@@ -12,6 +12,11 @@ public interface EpochSchedule {
 
     long getEpoch(RecordKey key, long wallTimeMillis);
 
+    /** Returns the schedule of the network file, without the operators' later changes. */
+    static EpochSchedule getInitial(EpochSchedule schedule) {
+        return schedule instanceof ChangingEpochSchedule changing ? changing.initial() : schedule;
+    }
+
     /** Rotates every {@code periodMillis}, with each key's rotation earlier by its own offset below {@code spreadMillis}. */
     record Periodic(long periodMillis, long spreadMillis) implements EpochSchedule {
         public Periodic {

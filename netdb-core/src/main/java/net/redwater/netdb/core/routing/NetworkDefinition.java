@@ -1,9 +1,12 @@
 package net.redwater.netdb.core.routing;
 
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ParameterChange;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -15,14 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param founders the floodfills that need no probation
  * @param seeds the floodfills from which a new router gets its first table
  * @param recovery null unless the operators have declared floodfills lost
+ * @param operators the keys that sign the first network document, or null if the network has none
+ * @param documents the signed documents from those keys to the latest known one, in base64
  */
 public record NetworkDefinition(
         NetworkParameters parameters,
         EpochSchedule epochSchedule,
         List<Floodfill> founders,
         List<Contact> seeds,
-        @Nullable NetworkRecovery recovery) {
+        @Nullable NetworkRecovery recovery,
+        @Nullable Operators operators,
+        List<String> documents) {
     public NetworkDefinition {
+        documents = List.copyOf(documents);
         founders = List.copyOf(founders);
         seeds = List.copyOf(seeds);
     }
@@ -32,8 +40,41 @@ public record NetworkDefinition(
         this(parameters, epochSchedule, founders, seeds, null);
     }
 
+    public NetworkDefinition(
+            NetworkParameters parameters,
+            EpochSchedule epochSchedule,
+            List<Floodfill> founders,
+            List<Contact> seeds,
+            @Nullable NetworkRecovery recovery) {
+        this(parameters, epochSchedule, founders, seeds, recovery, null, List.of());
+    }
+
     public NetworkDefinition withSeeds(List<Contact> newSeeds) {
-        return new NetworkDefinition(parameters, epochSchedule, founders, newSeeds, recovery);
+        return new NetworkDefinition(parameters, epochSchedule, founders, newSeeds, recovery, operators, documents);
+    }
+
+    public NetworkDefinition withRecovery(@Nullable NetworkRecovery newRecovery) {
+        return new NetworkDefinition(parameters, epochSchedule, founders, seeds, newRecovery, operators, documents);
+    }
+
+    public NetworkDefinition withOperators(@Nullable Operators newOperators) {
+        return new NetworkDefinition(parameters, epochSchedule, founders, seeds, recovery, newOperators, documents);
+    }
+
+    public NetworkDefinition withDocuments(List<String> newDocuments) {
+        return new NetworkDefinition(parameters, epochSchedule, founders, seeds, recovery, operators, newDocuments);
+    }
+
+    /** Returns a view whose parameters and epochs follow {@code changes}, at the time of {@code wallClock}. */
+    public NetworkDefinition withChanges(Supplier<List<ParameterChange>> changes, LongSupplier wallClock) {
+        return new NetworkDefinition(
+                parameters.withChanges(changes, wallClock),
+                new ChangingEpochSchedule(EpochSchedule.getInitial(epochSchedule), changes),
+                founders,
+                seeds,
+                recovery,
+                operators,
+                documents);
     }
 
     public RoutingKey getRoutingKey(CryptoSuite crypto, RecordKey key, long epoch) {
@@ -47,8 +88,7 @@ public record NetworkDefinition(
 
     /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), oldest first. */
     public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record) {
-        RecordHeader header = record.getHeader();
-        return getRoutingKeys(crypto, record, header.publishTimeMillis() + parameters.getLifetimeMillis(header.type()));
+        return getRoutingKeys(crypto, record, parameters.getLatestExpiryMillis(record.getHeader()));
     }
 
     /** Returns the routing keys that {@code record} would have if it were live until {@code expiresAtMillis}. */

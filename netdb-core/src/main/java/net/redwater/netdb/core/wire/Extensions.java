@@ -20,6 +20,9 @@ public final class Extensions {
     /** The sender's {@link VersionRange}. A tag has one meaning in all structures, and is never reused. */
     static final int VERSIONS_TAG = 1;
 
+    /** The voter's network document. */
+    public static final int DOCUMENT_TAG = 8;
+
     private static final int FIELD_HEADER_BYTES = 2;
 
     private final byte[] encoding;

@@ -19,6 +19,7 @@ public enum RequestType {
     MIGRATION(15),
     // Membership: 16 to 31.
     MEMBERSHIP(16),
+    DOCUMENT(17),
 
     // Presence: 32 to 47.
     RELAY_SAMPLE(32),

@@ -30,10 +30,12 @@ public record SharedSettings(List<Long> values) {
     public static final int BYTES = NAMES.size() * Long.BYTES;
 
     public static SharedSettings of(NetworkDefinition network) {
-        NetworkParameters parameters = network.parameters();
+        NetworkParameters parameters = network.parameters().getInitial();
         // Only test networks have other schedules, which no network file can express.
         EpochSchedule.Periodic rotation =
-                network.epochSchedule() instanceof EpochSchedule.Periodic periodic ? periodic : EpochSchedule.DEFAULT;
+                EpochSchedule.getInitial(network.epochSchedule()) instanceof EpochSchedule.Periodic periodic
+                        ? periodic
+                        : EpochSchedule.DEFAULT;
         return new SharedSettings(List.of(
                 parameters.probationMillis(),
                 parameters.serviceLifetimeMillis(),

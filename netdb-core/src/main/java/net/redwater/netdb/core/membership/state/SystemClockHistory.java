@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership.state;
 
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.ClockJump;
 import net.redwater.netdb.core.runtime.NetworkClock;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class SystemClockHistory {
     private final NetworkClock clock;
     private final MembershipStore store;
-    private final long windowMillis;
+    private final NetworkParameters parameters;
+
     private final long maxSkewMillis;
 
     /**
@@ -29,8 +31,9 @@ public final class SystemClockHistory {
 
     public SystemClockHistory(MembershipContext context, MembershipStore store) {
         this.store = store;
+        parameters = context.getParameters();
         clock = context.clock();
-        windowMillis = context.getParameters().getMaxRetentionMillis();
+
         maxSkewMillis = context.getParameters().maxClockSkewMillis();
     }
 
@@ -84,7 +87,7 @@ public final class SystemClockHistory {
         }
         long nowMillis = clock.getSystemTimeMillis();
         long stepMillis = clock.getUnverifiedStepMillis();
-        ClockJump jump = previousJump.retainIfRecent(nowMillis - stepMillis, windowMillis);
+        ClockJump jump = previousJump.retainIfRecent(nowMillis - stepMillis, parameters.getMaxRetentionMillis());
         return stepMillis == 0
                 ? jump
                 : new ClockJump(nowMillis - clock.getContinuousMillis(), jump.offsetMillis() + stepMillis);
