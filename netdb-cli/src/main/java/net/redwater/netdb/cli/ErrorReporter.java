@@ -26,7 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class ErrorReporter {
     /** A client key, a service address or a key file's line, which the messages of the parser and the file system would quote. */
     private static final Pattern SECRET_SYNTAX = Pattern.compile(
-            "(rwcs|rwsa)[a-z0-9]{40,}|(netdb-(?:service|router)-key:)\\d+:\\p{XDigit}+(?::\\p{XDigit}+)?",
+            "(rwcs|rwsa)[a-z0-9]{40,}|(netdb-(?:service|router|operator)-key:)\\d+:\\p{XDigit}+(?::\\p{XDigit}+)?",
             Pattern.CASE_INSENSITIVE);
 
     private ErrorReporter() {}

@@ -24,6 +24,8 @@ import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.cli.common.OutputException;
 import net.redwater.netdb.cli.devnet.DemoCommand;
 import net.redwater.netdb.cli.devnet.DevnetCommand;
+import net.redwater.netdb.cli.document.DocumentCommand;
+import net.redwater.netdb.cli.document.ExportNetworkCommand;
 import net.redwater.netdb.cli.router.BackupCommand;
 import net.redwater.netdb.cli.router.CreateNetworkCommand;
 import net.redwater.netdb.cli.router.InitCommand;
@@ -67,6 +69,8 @@ public final class NetdbCommand {
             DevnetCommand.class,
             InitCommand.class,
             CreateNetworkCommand.class,
+            ExportNetworkCommand.class,
+            DocumentCommand.class,
             JoinCommand.class,
             RouterCommand.class,
             BackupCommand.class,

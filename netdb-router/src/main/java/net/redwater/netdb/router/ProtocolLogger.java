@@ -1,5 +1,7 @@
 package net.redwater.netdb.router;
 
+import java.time.Instant;
+import net.redwater.netdb.core.document.DocumentStatus;
 import net.redwater.netdb.core.membership.state.ProtocolStatus;
 import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
@@ -24,5 +26,14 @@ final class ProtocolLogger {
                     status.supportedVersions());
         }
         loggedStatus = status;
+    }
+
+    static void logDocument(DocumentStatus status) {
+        LOG.info(
+                "Network document {} is in force{}",
+                status.version(),
+                status.nextChangeMillis() == 0
+                        ? ""
+                        : "; parameters change at " + Instant.ofEpochMilli(status.nextChangeMillis()));
     }
 }

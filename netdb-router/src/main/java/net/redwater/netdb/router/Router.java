@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.membership.Membership;
+import net.redwater.netdb.core.document.DocumentService;
+import net.redwater.netdb.core.document.SignedDocument;
+import net.redwater.netdb.core.document.SubmissionResult;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeStatus;
@@ -117,6 +120,9 @@ public final class Router implements AutoCloseable {
         });
         connectionDiagnosis =
                 new ConnectionDiagnosis(environment, network, key, membership, replyMonitor, socket::getLocalEndpoint);
+        
+        DocumentService documents = membership.getDocuments();
+        documents.getStore().addListener(() -> ProtocolLogger.logDocument(documents.getStatus()));
         dispatcher.setPublishRefusalListener(
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
         RouterSampler sampler = new RouterSampler(
@@ -387,8 +393,24 @@ public final class Router implements AutoCloseable {
         return resources.getSocket().getLocalEndpoint();
     }
 
+    /** Returns the network file with which this router was started. */
     public NetworkDefinition getNetwork() {
         return network;
+    }
+
+    /**
+     * Returns a network file with the latest network document, and with seeds from the floodfill table, which is current if the router is healthy.
+     */
+    public CompletableFuture<NetworkDefinition> exportNetwork() {
+        return dispatcher.submitQuery(node::exportNetwork);
+    }
+
+    /** Checks a signed network document against the network's state, stores it and sends it to floodfills, from which polls spread it. */
+    public CompletableFuture<SubmissionResult> submitDocument(SignedDocument document) {
+        Objects.requireNonNull(document, "document");
+        return dispatcher.submitOperation(
+                callback -> node.getMembership().submitDocument(document, callback),
+                failure -> new SubmissionResult.Unavailable(failure.message()));
     }
 
     public RouterConfig getConfig() {
@@ -438,7 +460,7 @@ public final class Router implements AutoCloseable {
                 environment.scheduler(),
                 watchLookupPermits,
                 target -> new WatchState(
-                        environment.random(), network.parameters().getLifetimeMillis(target.getRecordType())),
+                        environment.random(), node.getParameters().getLifetimeMillis(target.getRecordType())),
                 lookupStarter);
     }
 }

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import net.redwater.netdb.cli.common.UnavailableException;
+import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -92,6 +93,19 @@ public final class ApiClient {
 
     public JsonNode getFloodfills() {
         return sendQuery("/v1/floodfills");
+    }
+
+    public JsonNode exportNetwork() {
+        return sendQuery("/v1/network");
+    }
+
+    public JsonNode submitDocument(SignedDocument document) {
+        JsonNode result = sendRequest(
+                "POST", "/v1/network/document", MAPPER.createObjectNode().put("document", document.toBase64()));
+        if (!result.path("status").asText().equals("SAVED")) {
+            throw new UnavailableException(result.path("message").asText());
+        }
+        return result;
     }
 
     public JsonNode getStatus() {

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
 import net.redwater.netdb.router.config.ClientKeyFile;
+import net.redwater.netdb.router.config.OperatorKeyFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,15 +23,31 @@ public final class KeygenCommand implements Callable<Integer> {
             description = "Create a client key instead, and print the public key that a service's owner authorizes.")
     private boolean client;
 
+    @Option(
+            names = "--operator",
+            description = "Create an operator key instead, which signs network documents, and print its public key.")
+    private boolean operator;
+
     @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException {
-        String text = client
+        if (client && operator) {
+            throw new IllegalArgumentException("expected only one of --client and --operator");
+        }
+        String text = createKey();
+        output.printResult(
+                JsonNodeFactory.instance.objectNode().put(client || operator ? "public_key" : "address", text), text);
+        return ExitCodes.SUCCESS;
+    }
+
+    private String createKey() throws IOException {
+        if (operator) {
+            return OperatorKeyFile.create(out.getKeyFile()).text();
+        }
+        return client
                 ? ClientKeyFile.create(out.getKeyFile()).text()
                 : ServiceKeyFile.create(out.getKeyFile()).address().toString();
-        output.printResult(JsonNodeFactory.instance.objectNode().put(client ? "public_key" : "address", text), text);
-        return ExitCodes.SUCCESS;
     }
 }

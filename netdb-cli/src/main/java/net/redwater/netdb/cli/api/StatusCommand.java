@@ -33,7 +33,8 @@ public final class StatusCommand implements Callable<Integer> {
         JsonNode status = api.getStatus();
         output.printResult(
                 status,
-                formatHealth(status) + formatRole(status) + formatActivity(status) + "Console:   " + api.getBaseUrl());
+                formatHealth(status) + formatRole(status) + formatDocument(status.path("document"))
+                        + formatActivity(status) + "Console:   " + api.getBaseUrl());
         return status.path("healthy").asBoolean() ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
 
@@ -63,6 +64,19 @@ public final class StatusCommand implements Callable<Integer> {
                 : text
                         + "Probation: %d h %d min %d s left\n"
                                 .formatted(probation.toHours(), probation.toMinutesPart(), probation.toSecondsPart());
+    }
+
+    private static String formatDocument(JsonNode document) {
+        if (!document.path("has_operators").asBoolean()) {
+            return "";
+        }
+        int version = document.path("version").asInt();
+        return "Document:  " + (version == 0 ? "none" : "version " + version)
+                + (document.hasNonNull("next_change_at")
+                        ? "; parameters change at "
+                                + document.path("next_change_at").asText()
+                        : "")
+                + (document.path("settled").asBoolean() ? "" : "; not known to have reached all floodfills yet") + "\n";
     }
 
     private static String formatActivity(JsonNode status) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
+import net.redwater.netdb.cli.document.OperatorOptions;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -44,6 +45,9 @@ public final class CreateNetworkCommand implements Callable<Integer> {
     private NetworkOptions networkOptions;
 
     @Mixin
+    private OperatorOptions operatorOptions;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -52,7 +56,9 @@ public final class CreateNetworkCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--founder has " + founders.size() + " contacts, expected at least "
                     + QuorumPolicy.MIN_REPLICA_COUNT);
         }
-        NetworkDefinition network = networkOptions.createNetwork(founders, !noAddressPrefixRules);
+        NetworkDefinition network = networkOptions
+                .createNetwork(founders, !noAddressPrefixRules)
+                .withOperators(operatorOptions.applyOptions(null));
         NetworkFile.write(networkFile, network);
         warnIfTunnelsAreImpossible();
         String networkId = HexFormat.of().toHexDigits(network.parameters().networkId());
@@ -60,7 +66,8 @@ public final class CreateNetworkCommand implements Callable<Integer> {
                 JsonNodeFactory.instance
                         .objectNode()
                         .put("network_id", networkId)
-                        .put("founder_count", founders.size()),
+                        .put("founder_count", founders.size())
+                        .put("fingerprint", NetworkFile.computeFingerprint(network)),
                 "Created network " + networkId + " with " + founders.size()
                         + " founders. On every host, run:\n  netdb join --data-dir DIR --network " + networkFile);
         return ExitCodes.SUCCESS;

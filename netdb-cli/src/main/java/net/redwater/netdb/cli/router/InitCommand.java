@@ -2,7 +2,6 @@ package net.redwater.netdb.cli.router;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.api.DataDirectoryOption;
 import net.redwater.netdb.cli.common.ExitCodes;
@@ -13,10 +12,8 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.ContactText;
 import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.RouterConfig;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code netdb init}. */
 @Command(
@@ -29,8 +26,8 @@ public final class InitCommand implements Callable<Integer> {
     @Mixin
     private DataDirectoryOption dataDirectory;
 
-    @Option(names = "--network", paramLabel = "FILE", description = "The network file to install, if there is one yet.")
-    private @Nullable Path networkFile;
+    @Mixin
+    private NetworkFileOptions network;
 
     @Mixin
     private RouterSettingsOptions settings;
@@ -39,9 +36,9 @@ public final class InitCommand implements Callable<Integer> {
     private Output output;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         DataDirectory directory = new DataDirectory(dataDirectory.getPath());
-        settings.initializeDirectory(directory, networkFile);
+        settings.initializeDirectory(directory, network);
         RouterIdentity identity = directory.loadIdentity();
         RouterConfig config = directory.readConfig();
         Endpoint endpoint = config.udpAdvertise().orElse(config.udpListen());

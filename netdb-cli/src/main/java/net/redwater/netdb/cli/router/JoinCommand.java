@@ -1,7 +1,6 @@
 package net.redwater.netdb.cli.router;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import net.redwater.netdb.cli.api.DataDirectoryOption;
 import net.redwater.netdb.cli.common.ExitCodes;
@@ -9,7 +8,6 @@ import net.redwater.netdb.cli.common.ShutdownScope;
 import net.redwater.netdb.router.config.DataDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code netdb join}. */
 @Command(
@@ -22,19 +20,18 @@ public final class JoinCommand implements Callable<Integer> {
     @Mixin
     private DataDirectoryOption dataDirectory;
 
-    @Option(
-            names = "--network",
-            required = true,
-            paramLabel = "FILE",
-            description = "The network file, from one of the network's members.")
-    private Path networkFile;
+    @Mixin
+    private NetworkFileOptions network;
 
     @Mixin
     private RouterSettingsOptions settings;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        settings.initializeDirectory(new DataDirectory(dataDirectory.getPath()), networkFile);
+        if (!network.isPresent()) {
+            throw new IllegalArgumentException("Missing required option: '--network=FILE|URL'");
+        }
+        settings.initializeDirectory(new DataDirectory(dataDirectory.getPath()), network);
         try (ShutdownScope scope = new ShutdownScope()) {
             RouterCommand.startRouter(scope, dataDirectory.getPath());
             scope.awaitShutdown();

@@ -2,7 +2,6 @@ package net.redwater.netdb.cli.router;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
@@ -60,10 +59,11 @@ final class RouterSettingsOptions {
     /**
      * Creates the files that {@code directory} lacks, so that the same command can be repeated. An option or network
      * that contradicts an existing file is refused; it is neither ignored nor written over the operator's edits.
-     * Other seeds contradict nothing, and replace the stored ones.
+     * Other seeds and later documents contradict nothing, and replace the stored ones.
      */
-    void initializeDirectory(DataDirectory directory, @Nullable Path networkFile) throws IOException {
-        NetworkDefinition network = networkFile == null ? null : NetworkFile.read(networkFile);
+    void initializeDirectory(DataDirectory directory, NetworkFileOptions networkOptions)
+            throws IOException, InterruptedException {
+        NetworkDefinition network = networkOptions.isPresent() ? networkOptions.resolveNetwork(directory) : null;
         directory.initialize(buildConfig());
         RouterConfig config = directory.readConfig();
         requireMatch(directory, "--udp-listen", udpListen, config.udpListen());
@@ -80,20 +80,10 @@ final class RouterSettingsOptions {
         requireMatch(directory, "--api-listen", apiListen, config.apiListen());
         requireMatch(directory, "--floodfill", floodfill, config.floodfill());
         requireMatch(directory, "--bandwidth", bandwidth, config.bandwidthKbytesPerSecond());
-        if (network == null) {
-            return;
-        }
-        if (Files.notExists(directory.getNetworkFile())) {
-            NetworkFile.write(directory.getNetworkFile(), network);
-            return;
-        }
-        NetworkDefinition stored = directory.readNetwork();
-        if (!stored.withSeeds(network.seeds()).equals(network)) {
-            throw new IllegalArgumentException("--network " + networkFile + " differs from "
-                    + directory.getNetworkFile() + "; replace that file, or use another data directory");
-        }
-        if (!stored.equals(network)) {
-            NetworkFile.replaceSeeds(directory.getNetworkFile(), network.seeds());
+        if (network != null
+                && (Files.notExists(directory.getNetworkFile())
+                        || !directory.readNetwork().equals(network))) {
+            NetworkFile.replace(directory.getNetworkFile(), network);
         }
     }
 

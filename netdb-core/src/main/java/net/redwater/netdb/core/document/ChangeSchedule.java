@@ -40,9 +40,13 @@ public final class ChangeSchedule {
         }
     }
 
-    /** Returns the notice of a change at {@code effectiveAtMillis} that follows all of this schedule's. */
-    public long getNoticeMillis(long effectiveAtMillis) {
-        return computeNoticeMillis(changes.size(), effectiveAtMillis);
+    /** Returns the earliest time for a change after all of this schedule's that is due no earlier than {@code dueMillis}. */
+    public long findEarliestEffectiveMillis(long dueMillis) {
+        long startMillis = changes.isEmpty()
+                ? dueMillis
+                : Math.max(dueMillis, changes.get(changes.size() - 1).effectiveAtMillis() + 1);
+        // The retention only falls after the last change.
+        return Math.max(startMillis, dueMillis + computeNoticeMillis(changes.size(), startMillis));
     }
 
     /** Returns the checksum of all changes, which is 0 if there are none. */

@@ -3,14 +3,19 @@ package net.redwater.netdb.core.document;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -20,8 +25,10 @@ import net.redwater.netdb.core.record.ParameterChange;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +40,9 @@ public final class DocumentService implements RequestHandler {
 
     /** After so many peers have failed to deliver a chain that they state, the next poll draws others. */
     private static final int MAX_SOURCE_COUNT = 3;
+
+    /** As many as a new router polls. */
+    private static final int EXPORTED_SEED_COUNT = 15;
 
     private final Environment environment;
     private final DocumentStore store;
@@ -178,6 +188,26 @@ public final class DocumentService implements RequestHandler {
                 .orElse(0);
         return new DocumentStatus(
                 true, chain.getVersion(), nextChangeMillis, !guard.getRefusal().isOpenEnded());
+    }
+
+    /** Returns the network file with the latest documents. Its seeds are the oldest members that {@code isReachable}, in distinct prefixes if possible. */
+    public NetworkDefinition exportNetwork(LongPredicate isReachable) {
+        List<Contact> members = table.get().getFloodfills().stream()
+                .sorted(Comparator.comparingLong(Floodfill::optInTimeMillis))
+                .map(Floodfill::contact)
+                .filter(contact -> isReachable.test(contact.getPosition()) && !isDenied(contact))
+                .toList();
+        Map<Long, Contact> oldestByPrefix = new LinkedHashMap<>();
+        members.stream()
+                .filter(contact -> table.get().isSenior(contact.getPosition()))
+                .forEach(
+                        contact -> oldestByPrefix.putIfAbsent(contact.endpoint().getAddressPrefix(), contact));
+        Set<Endpoint> endpoints = new HashSet<>();
+        return store.getFile()
+                .withSeeds(Stream.concat(oldestByPrefix.values().stream(), members.stream())
+                        .filter(contact -> endpoints.add(contact.endpoint()))
+                        .limit(EXPORTED_SEED_COUNT)
+                        .toList());
     }
 
     /** Checks {@code document}, stores it and sends it to floodfills. {@code callback} runs once, possibly within this call. */

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The extension field of a poll's reply by which a router with operator keys states its document. */
 public record DocumentVote(DocumentRank rank, ScheduleVote schedule) {
-    /** A poll has a third as many bytes of padding, so that its reply may have this field (R13). */
-    public static final int MAX_FIELD_BYTES = 33;
+    /** The field takes up to 31 bytes, and a reply may have three times the size of its request (R13). */
+    public static final int POLL_PADDING_BYTES = 11;
 
     /** Returns null if {@code extensions} have no such field, or a malformed one. */
     public static @Nullable DocumentVote find(Extensions extensions) {

@@ -7,6 +7,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.document.DocumentService;
+import net.redwater.netdb.core.document.DocumentStore;
+import net.redwater.netdb.core.document.SignedDocument;
+import net.redwater.netdb.core.document.SubmissionContext;
+import net.redwater.netdb.core.document.SubmissionResult;
 import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -77,6 +82,7 @@ public final class Membership implements MembershipView, RequestHandler {
             ProtocolStatus protocol) {}
 
     private final MembershipContext context;
+    private final DocumentService documents;
     private final MembershipStore store;
     private final SystemClockHistory clockHistory;
     private final TableTimeline timeline;
@@ -109,15 +115,19 @@ public final class Membership implements MembershipView, RequestHandler {
     public Membership(
             Environment environment,
             NetworkClock clock,
-            NetworkDefinition network,
+            DocumentStore documentStore,
             RouterIdentity identity,
             DirectChannel directChannel,
             Admission admission,
             RedundancyBudget budget,
             MembershipCache cache) {
+        NetworkDefinition network = documentStore.getNetwork();
+        documents = new DocumentService(
+                environment.withRandomStream("document"), documentStore, directChannel, this::getTable);
+        documentStore.addListener(this::handleDocumentChange);
         context = new MembershipContext(
                 environment,
-                network,
+                documents,
                 identity,
                 new QueryBudget(environment, directChannel),
                 admission,
@@ -131,7 +141,7 @@ public final class Membership implements MembershipView, RequestHandler {
         clockHistory = new SystemClockHistory(context, store);
         timeline = new TableTimeline(context, this::notifyListeners);
         local = new LocalRoster(context, store, timeline);
-        versions = new ProtocolVersions(local);
+        versions = new ProtocolVersions(local, documents::getProtocolVersion);
         lease = new MajorityLease(context, store);
         splitState = new SplitState(context, store);
         backupHolder = new BackupHolder(context, local, store);
@@ -193,6 +203,21 @@ public final class Membership implements MembershipView, RequestHandler {
     /** Returns the entries of the table and of the upcoming members. */
     public Roster getRoster() {
         return local.getRoster();
+    }
+
+    public DocumentService getDocuments() {
+        return documents;
+    }
+
+    /** Checks {@code document}, stores it and sends it to floodfills. {@code callback} runs once, possibly within this call. */
+    public void submitDocument(SignedDocument document, Consumer<SubmissionResult> callback) {
+        documents.submitDocument(
+                document,
+                new SubmissionContext(
+                        local.isFresh(),
+                        isSplit(),
+                        local.getRoster().getVersionSupport().activeVersion()),
+                callback);
     }
 
     public ProtocolStatus getProtocolStatus() {
@@ -305,6 +330,12 @@ public final class Membership implements MembershipView, RequestHandler {
 
     /** Returns why the network cannot save some keys, as a sentence for the operator. */
     public @Nullable String findProblem() {
+        if (documents.getStore().isRecoveryPending()) {
+            return "The network document declares a recovery. Restart this floodfill to apply it.";
+        }
+        if (isDenied()) {
+            return "The network document denies this router the role of a floodfill. Set floodfill = \"off\".";
+        }
         if (!local.lacksTable() && local.hasLostMembers()) {
             return "The network file's recovery is ignored, because the floodfill table has fewer than "
                     + NetworkRecovery.MIN_SURVIVOR_COUNT + " of its survivors.";
@@ -359,7 +390,7 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public TableState getTableState() {
-        return context.clock().isVerified() && !versions.isUpgradeRequired()
+        return context.clock().isVerified() && !versions.isUpgradeRequired() && !documents.isRefusing()
                 ? TableState.fromAge(
                         local.getAgeMillis(),
                         local.getReadLeaseLeftMillis(),
@@ -369,10 +400,21 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public @Nullable String findIncompatibility() {
+        String mismatch = findMismatch();
+        return mismatch == null && local.isFresh() && documents.isRefusing() ? documents.describeRefusal() : mismatch;
+    }
+
+    /** Returns the difference from the other floodfills for which this one asks to be removed. */
+    private @Nullable String findMismatch() {
         if (versions.isUpgradeRequired()) {
             return getProtocolStatus().findProblem();
         }
-        return otherSettings == null || isReady() ? null : context.settings().describeMismatch(otherSettings);
+        if (isReady()) {
+            return null;
+        }
+        return otherSettings == null
+                ? documents.findIncompatibility()
+                : context.settings().describeMismatch(otherSettings);
     }
 
     @Override
@@ -409,7 +451,7 @@ public final class Membership implements MembershipView, RequestHandler {
 
     @Override
     public boolean isOptedOut() {
-        return !enrollment.isOptedIn();
+        return !enrollment.isOptedIn() || isDenied();
     }
 
     @Override
@@ -511,7 +553,7 @@ public final class Membership implements MembershipView, RequestHandler {
         long gossipChecksum = maintainer == null ? 0 : maintainer.getGossip().getChecksum();
         // A floodfill with other settings or versions serves no key, so it asks to be removed.
         ProbeReply reply = new ProbeReply(
-                enrollment.isOptedOut() || findIncompatibility() != null,
+                enrollment.isOptedOut() || findMismatch() != null,
                 clockHistory.getTime(),
                 context.clock().getContinuousMillis(),
                 enrollment.getClaimedId(),
@@ -545,6 +587,28 @@ public final class Membership implements MembershipView, RequestHandler {
         }
     }
 
+    private void handleDocumentChange() {
+        if (documents.getStore().isRecoveryPending() && !isMaintaining()) {
+            documents.getStore().applyRecovery();
+            local.applyDelta(RosterDelta.of(List.of()));
+            refresher.restartPolling();
+        } else if (!local.isFresh()) {
+            // The document may have other seeds, or the change for which the latest votes did not count.
+            refresher.refreshNow();
+        }
+        notifyListeners();
+    }
+
+    private boolean isDenied() {
+        Member entry = enrollment.getEntry();
+        return entry != null && enrollment.isOptedIn() && documents.isDenied(entry.getContact());
+    }
+
+    /** Returns whether floodfills that could serve may be out of reach, by this router's probes or by the latest voters'. */
+    private boolean isSplit() {
+        return votersDegraded || local.isDegraded();
+    }
+
     private void handleRosterRestore() {
         refresher.restartPolling();
         reconcileState();
@@ -565,6 +629,7 @@ public final class Membership implements MembershipView, RequestHandler {
                 recordLossListener.run();
             }
             recordsLost = result.availability().recordsLost();
+            documents.recordSuccessfulPoll(isSplit());
             // After a pause the expiry timer may not have run yet, and listeners must see both transitions.
             notifyListeners();
             RosterDelta adopted = maintainer != null && isMaintaining() ? maintainer.filterPollResult(delta) : delta;

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.node;
 
 import java.util.List;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.document.DocumentStatus;
 import net.redwater.netdb.core.membership.state.ProtocolStatus;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.RecordKey;
@@ -28,7 +29,8 @@ public record NodeStatus(
         int tunnelCount,
         int transitTunnelCount,
         int storedRecordCount,
-        ProtocolStatus protocol) {
+        ProtocolStatus protocol,
+        DocumentStatus document) {
     /** The most that a router does for others. */
     public enum Role {
         CLIENT,
@@ -67,6 +69,7 @@ public record NodeStatus(
                 tunnelCount,
                 transitTunnelCount,
                 storedRecordCount,
-                protocol);
+                protocol,
+                document);
     }
 }

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.RelayRecord;
+import net.redwater.netdb.core.document.DocumentStore;
 import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -81,12 +82,14 @@ public final class RouterNode {
 
     public RouterNode(
             Environment systemEnvironment,
-            NetworkDefinition network,
+            NetworkDefinition networkFile,
             RouterIdentity identity,
             NodeOptions options,
             Interceptors interceptors) {
         clock = new NetworkClock(systemEnvironment.clock(), systemEnvironment.scheduler());
         Environment hostEnvironment = systemEnvironment.withClock(clock);
+        DocumentStore documentStore = new DocumentStore(hostEnvironment, networkFile);
+        network = documentStore.getNetwork();
         NetworkParameters parameters = network.parameters();
         Environment metered = WorkMetrics.meterEnvironment(hostEnvironment);
         RecentDestinations destinations = new RecentDestinations(
@@ -101,7 +104,7 @@ public final class RouterNode {
         environment = metered.withStorage(loadControl.getStorage())
                 .withTransport(new DestinationFilter(
                         loadControl.getTransport(), DestinationPolicy.of(network), metered.metrics()));
-        this.network = network;
+
         this.interceptors = interceptors;
         this.identity = identity;
         routerKey = identity.key();
@@ -116,7 +119,7 @@ public final class RouterNode {
         membership = new Membership(
                 environment.withRandomStream("membership"),
                 clock,
-                network,
+                documentStore,
                 identity,
                 directChannel,
                 loadControl,
@@ -170,6 +173,7 @@ public final class RouterNode {
                         "Datagrams dropped because the network does not permit their source address.");
 
         registerHandler(RequestType.MEMBERSHIP, membership);
+        registerHandler(RequestType.DOCUMENT, membership.getDocuments());
         FloodfillServer.REQUEST_TYPES.forEach(type -> registerHandler(type, floodfillServer));
         presence.registerHandlers(this::registerHandler, this::getStoredRecords);
     }
@@ -319,6 +323,16 @@ public final class RouterNode {
         return environment.clock();
     }
 
+    /** Returns the parameters as the operators' changes leave them at each use. Only the router's thread may read them. */
+    public NetworkParameters getParameters() {
+        return network.parameters();
+    }
+
+    /** Returns a network file with the latest documents, and with seniors of the table as its seeds. */
+    public NetworkDefinition exportNetwork() {
+        return membership.getDocuments().exportNetwork(position -> !membership.isSilent(position));
+    }
+
     public Membership getMembership() {
         return membership;
     }
@@ -352,7 +366,8 @@ public final class RouterNode {
                 tunnelStatus.readyTunnelCount(),
                 tunnelStatus.relayedTunnelCount(),
                 getStoredRecords().size(),
-                membership.getProtocolStatus());
+                membership.getProtocolStatus(),
+                membership.getDocuments().getStatus());
     }
 
     private List<String> findProblems(long clockOffsetMillis) {

@@ -165,15 +165,15 @@ public final class NetworkParameters {
         return Math.max(getRetentionMillis(RecordType.SERVICE), getRetentionMillis(RecordType.ROUTER));
     }
 
-    /** Returns the least {@link #getMaxRetentionMillis} of the last {@code durationMillis}, so that no change revives an expired lease (R15). */
-    public long getShortestMaxRetentionMillis(long durationMillis) {
+    /** Returns the least {@link #getRetentionMillis} of the last {@code durationMillis}, so that no change revives an expired lease (R15). */
+    public long getShortestRetentionMillis(RecordType type, long durationMillis) {
         long nowMillis = wallClock.getAsLong();
         // The retention rises only just before a change, so it is least at such a time or now.
         return changes.get().stream()
                 .mapToLong(change -> change.effectiveAtMillis() - getChangeMarginMillis() - 1)
                 .filter(timeMillis -> timeMillis < nowMillis && nowMillis - timeMillis <= durationMillis)
-                .map(timeMillis -> withChanges(changes, () -> timeMillis).getMaxRetentionMillis())
-                .reduce(getMaxRetentionMillis(), Math::min);
+                .map(timeMillis -> withChanges(changes, () -> timeMillis).getRetentionMillis(type))
+                .reduce(getRetentionMillis(type), Math::min);
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.document.DocumentVote;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
@@ -100,6 +101,7 @@ class MassJoinTest {
         byte[] payload = MembershipMessage.POLL
                 .createWriter()
                 .writeInt(SharedSettings.of(cluster.getDefinition()).computeChecksum())
+                .writeBytes(new byte[DocumentVote.POLL_PADDING_BYTES])
                 .writeU8(0)
                 .toByteArray();
         Request request = Request.createSingle(seeds.get(0).getContact(), payload, 1000);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.document.DocumentStore;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -65,7 +66,7 @@ final class MembershipRouter {
         membership = new Membership(
                 environment,
                 clock,
-                cluster.getDefinition(),
+                new DocumentStore(environment, cluster.getDefinition()),
                 identity,
                 exchange.getDirectChannel(),
                 exchange.getLoadControl(),

@@ -6,12 +6,16 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.membership.state.SharedSettings;
 import net.redwater.netdb.core.record.NetworkParameters;
-import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.NetworkRecovery;
+import net.redwater.netdb.core.routing.Operators;
+import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.router.toml.Durations;
 import net.redwater.netdb.router.toml.TomlFile;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the file that defines a network. All of its routers use the same file, and it holds no secret. */
 public final class NetworkFile {
     static final int FORMAT_VERSION = 1;
+    private static final int FINGERPRINT_BYTES = 16;
 
     private NetworkFile() {}
 
+    /** Like {@link #read}, for text in memory; {@code sourceName} starts each error message. */
+    public static NetworkDefinition parse(String sourceName, String text) {
+        return TomlFile.parse(sourceName, text, NetworkFileMapper::mapDefinition);
+    }
+
+    /** Reads a file, and verifies its documents. */
     public static NetworkDefinition read(Path file) throws IOException {
         return TomlFile.read(file, NetworkFileMapper::mapDefinition);
     }
@@ -35,10 +46,25 @@ public final class NetworkFile {
         PrivateFiles.createPublicFile(file, formatValidDefinition(file, network));
     }
 
-    /** Atomically replaces the seeds in {@code file}. */
-    public static void replaceSeeds(Path file, List<Contact> seeds) throws IOException {
-        PrivateFiles.replacePublicFile(
-                file, formatValidDefinition(file, read(file).withSeeds(seeds)));
+    /** Like {@link #write}, but atomically replaces any existing file. */
+    public static void replace(Path file, NetworkDefinition network) throws IOException {
+        PrivateFiles.replacePublicFile(file, formatValidDefinition(file, network));
+    }
+
+    /**
+     * Returns 32 hexadecimal digits that identify the network: a hash of its ID, its initial parameters, its founders and its first
+     * operator keys. Seeds, documents and a recovery do not change it.
+     */
+    public static String computeFingerprint(NetworkDefinition network) {
+        ByteWriter writer = new ByteWriter()
+                .writeLong(network.parameters().networkId())
+                .writeBytes(SharedSettings.of(network).encode());
+        writer.writeList(
+                network.founders(), founder -> founder.contact().write(writer.writeLong(founder.optInTimeMillis())));
+        if (network.operators() != null) {
+            network.operators().write(writer);
+        }
+        return HexFormat.of().formatHex(new StandardCryptoSuite().hash(writer.toByteArray()), 0, FINGERPRINT_BYTES);
     }
 
     private static String formatValidDefinition(Path file, NetworkDefinition network) {
@@ -47,7 +73,8 @@ public final class NetworkFile {
         return text;
     }
 
-    static String formatDefinition(NetworkDefinition network) {
+    /** Returns the text of a network file. */
+    public static String formatDefinition(NetworkDefinition network) {
         if (!(network.epochSchedule() instanceof EpochSchedule.Periodic rotation)) {
             throw new IllegalArgumentException("a network file needs a periodic epoch schedule");
         }
@@ -95,10 +122,33 @@ public final class NetworkFile {
                         .map(seed -> "  \"" + ContactText.format(seed) + "\",\n")
                         .collect(Collectors.joining()),
                 network.founders().stream().map(NetworkFile::formatFounder).collect(Collectors.joining())
-                        + formatRecovery(network.recovery()));
+                        + formatRecovery(network.recovery())
+                        + formatOperators(network.operators(), "The keys that sign the first network document.")
+                        + formatDocuments(network.documents()));
     }
 
-    private static String formatRecovery(@Nullable NetworkRecovery recovery) {
+    static String formatOperators(@Nullable Operators operators, String comment) {
+        return operators == null
+                ? ""
+                : "\n# " + comment + "\n[operators]\nthreshold = " + operators.threshold() + "\nkeys = "
+                        + formatList(operators.keys().stream()) + "\n";
+    }
+
+    /** Returns a TOML array of strings, which must need no escapes, with one element per line. */
+    static String formatList(Stream<?> elements) {
+        String lines = elements.map(element -> "  \"" + element + "\",\n").collect(Collectors.joining());
+        return lines.isEmpty() ? "[]" : "[\n" + lines + "]";
+    }
+
+    private static String formatDocuments(List<String> documents) {
+        return documents.stream()
+                .map(text ->
+                        "\n# A signed network document, which overrides the values above. See: netdb document inspect\n[[document]]\nbase64 = \""
+                                + text + "\"\n")
+                .collect(Collectors.joining());
+    }
+
+    static String formatRecovery(@Nullable NetworkRecovery recovery) {
         return recovery == null
                 ? ""
                 : """

@@ -1,6 +1,5 @@
 package net.redwater.netdb.router.config;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -8,13 +7,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.document.DocumentChain;
+import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.OperatorKey;
+import net.redwater.netdb.core.record.ParameterChange;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.NetworkRecovery;
+import net.redwater.netdb.core.routing.Operators;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.toml.Durations;
@@ -23,8 +29,8 @@ import net.redwater.netdb.router.toml.TomlValue;
 
 /** Maps and validates the contents of a network file. */
 final class NetworkFileMapper {
-    private static final long MIN_DURATION_MILLIS = 1000;
-    private static final long MAX_DURATION_MILLIS = Duration.ofDays(365).toMillis();
+    private static final long MIN_DURATION_MILLIS = ParameterChange.MIN_DURATION_MILLIS;
+    private static final long MAX_DURATION_MILLIS = ParameterChange.MAX_DURATION_MILLIS;
 
     private NetworkFileMapper() {}
 
@@ -39,17 +45,49 @@ final class NetworkFileMapper {
         List<Floodfill> founders = mapFounders(root);
         boolean ipv4 = founders.get(0).contact().endpoint().isIpv4();
         List<Contact> seeds = mapContacts(root.getList("seeds"), ipv4);
-        return new NetworkDefinition(
+        NetworkDefinition network = new NetworkDefinition(
                 parameters,
                 mapRotation(root, parameters),
                 founders,
                 seeds.isEmpty() ? founders.stream().map(Floodfill::contact).toList() : seeds,
                 root.find("recovery")
                         .map(value -> mapRecovery(value.asSection()))
-                        .orElse(null));
+                        .orElse(null),
+                root.find("operators")
+                        .map(value -> mapOperators(value.asSection()))
+                        .orElse(null),
+                List.of());
+        List<TomlSection> documents = root.getSections("document");
+        return documents.isEmpty() ? network : mapDocuments(root, network, documents);
     }
 
-    private static NetworkRecovery mapRecovery(TomlSection section) {
+    static Operators mapOperators(TomlSection section) {
+        List<OperatorKey> keys = section.get("keys").asList().stream()
+                .map(value -> value.parse(OperatorKey::new))
+                .toList();
+        int threshold = section.get("threshold").asInt(1, Operators.MAX_KEY_COUNT);
+        try {
+            return new Operators(keys, threshold);
+        } catch (IllegalArgumentException exception) {
+            throw section.createError("keys", String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static NetworkDefinition mapDocuments(
+            TomlSection root, NetworkDefinition network, List<TomlSection> sections) {
+        if (network.operators() == null) {
+            throw root.createError("document", "expected an [operators] table with the keys that have signed it");
+        }
+        CryptoSuite crypto = new StandardCryptoSuite();
+        DocumentChain chain = DocumentChain.of(crypto, network);
+        for (TomlSection section : sections) {
+            DocumentChain earlier = chain;
+            chain = section.get("base64").parse(text -> earlier.addDocument(crypto, SignedDocument.parseBase64(text)));
+        }
+        return chain.toDefinition();
+    }
+
+    static NetworkRecovery mapRecovery(TomlSection section) {
         Set<RecordKey> survivorKeys = section.getList("survivors").stream()
                 .map(value -> value.parse(RecordKey::parse))
                 .collect(Collectors.toSet());
@@ -109,7 +147,7 @@ final class NetworkFileMapper {
                 .toList();
     }
 
-    private static List<Contact> mapContacts(List<TomlValue> values, boolean ipv4) {
+    static List<Contact> mapContacts(List<TomlValue> values, boolean ipv4) {
         List<Contact> contacts = new ArrayList<>();
         Set<Long> positions = new HashSet<>();
         Set<Endpoint> endpoints = new HashSet<>();
@@ -134,7 +172,7 @@ final class NetworkFileMapper {
         return root.getDurationMillis(key, minMillis, MAX_DURATION_MILLIS, defaultMillis);
     }
 
-    private static long parseNetworkId(String text) {
+    static long parseNetworkId(String text) {
         if (!text.matches("\\p{XDigit}{16}")) {
             throw new IllegalArgumentException("expected 16 hexadecimal digits, got \"" + text + "\"");
         }

@@ -18,12 +18,13 @@ import net.redwater.netdb.router.toml.ConfigurationException;
  */
 enum SeedFile {
     ROUTER,
-    SERVICE;
+    SERVICE,
+    OPERATOR;
 
     private static final String SEED_VERSION = "1";
     private static final String DELEGATED_VERSION = "2";
     private static final Pattern SYNTAX =
-            Pattern.compile("\uFEFF?[\\s\\h]*netdb-(router|service)-key:([0-9]{1,4}):([^\\s\\h]*)[\\s\\h]*");
+            Pattern.compile("\uFEFF?[\\s\\h]*netdb-(router|service|operator)-key:([0-9]{1,4}):([^\\s\\h]*)[\\s\\h]*");
     private static final Pattern PAYLOAD_SYNTAX = Pattern.compile("(\\p{XDigit}{64}|\\p{XDigit}{368}):\\p{XDigit}{8}");
 
     /** Writes a new random seed to {@code file}, which must not exist, and returns it. */

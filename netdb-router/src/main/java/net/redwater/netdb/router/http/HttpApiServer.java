@@ -44,6 +44,7 @@ public final class HttpApiServer implements AutoCloseable {
         new RecordRoutes(router, clients).addRoutes(routes);
         new ServiceRoutes(router).addRoutes(routes);
         new OverlayRoutes(router).addRoutes(routes);
+        new NetworkRoutes(router).addRoutes(routes);
         new MonitoringRoutes(router, clients).addRoutes(routes);
         return bind(router.getConfig().apiListen(), routes);
     }

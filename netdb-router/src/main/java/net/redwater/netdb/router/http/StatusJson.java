@@ -3,9 +3,11 @@ package net.redwater.netdb.router.http;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.crypto.CryptoEngines;
+import net.redwater.netdb.core.document.DocumentStatus;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.wire.VersionRange;
 import net.redwater.netdb.router.Router;
@@ -49,6 +51,17 @@ final class StatusJson {
                 .put("active_version", status.protocol().activeVersion())
                 .put("required_version", status.protocol().requiredVersion())
                 .put("upgrade_required", status.protocol().isUpgradeRequired());
+        DocumentStatus document = status.document();
+        json.putObject("document")
+                .put("has_operators", document.hasOperators())
+                .put("version", document.version())
+                .put(
+                        "next_change_at",
+                        document.nextChangeMillis() == 0
+                                ? null
+                                : Instant.ofEpochMilli(document.nextChangeMillis())
+                                        .toString())
+                .put("settled", document.settled());
         json.putObject("peers")
                 .put("floodfill_count", status.table().size())
                 .put("candidate_count", status.candidatePositions().size())

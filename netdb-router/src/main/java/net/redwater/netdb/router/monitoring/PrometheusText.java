@@ -75,6 +75,10 @@ final class PrometheusText {
                         "The local clock minus the median of the peers' clocks.",
                         status.clockOffsetMillis() / MILLIS_PER_SECOND),
                 createGauge(
+                        "document_version",
+                        "The version of the network document, or 0.",
+                        status.document().version()),
+                createGauge(
                         "known_floodfills",
                         "Established floodfills in the local table.",
                         status.table().size()),

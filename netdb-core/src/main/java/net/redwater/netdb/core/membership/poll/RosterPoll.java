@@ -52,6 +52,8 @@ public final class RosterPoll {
         MAJORITY,
         /** That, or a few fresh votes: most floodfills may be down, or may have left an old table. */
         MAJORITY_OR_FRESH,
+        /** Votes from most of the sample, or a few fresh ones that are most of its replies: any number of seeds may have left. */
+        MAJORITY_OR_FRESH_REPLIES,
         /** Fresh votes from most of the sample. */
         FRESH_MAJORITY
     }
@@ -293,6 +295,12 @@ public final class RosterPoll {
             case MAJORITY -> hasMajority;
             case MAJORITY_OR_FRESH -> hasMajority || hasEnoughFresh;
 
+            case MAJORITY_OR_FRESH_REPLIES ->
+                hasMajority
+                        || (hasEnoughFresh
+                                && 2 * freshVotes.size()
+                                        > sample.peers().size()
+                                                - availability.silentPeers().size());
             case FRESH_MAJORITY -> freshVotes.size() >= sample.getMajorityCount();
         };
         unconfirmed = !acceptsErasedVotes && votes.stream().anyMatch(ReceivedVote::isErased);
@@ -513,7 +521,7 @@ public final class RosterPoll {
 
     private List<ReceivedVote> decodeVotes(Response response) {
         List<ReceivedVote> votes = new ArrayList<>();
-        for (Response.Reply reply : response.replies()) {
+        for (Response.Reply reply : context.documents().filterPollReplies(response.replies())) {
             Vote vote = Vote.fromReply(context, reply);
             if (vote != null) {
                 votes.add(new ReceivedVote(reply, vote));

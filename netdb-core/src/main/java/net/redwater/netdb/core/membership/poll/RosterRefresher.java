@@ -193,8 +193,9 @@ public final class RosterRefresher {
 
     private void pollSeeds() {
         // Seeds that are cut off together with this router must not make the table of a running network look confirmed.
-        RosterPoll.Requirement requirement =
-                isBootstrapping() ? RosterPoll.Requirement.MAJORITY : RosterPoll.Requirement.FRESH_MAJORITY;
+        RosterPoll.Requirement requirement = isBootstrapping()
+                ? RosterPoll.Requirement.MAJORITY_OR_FRESH_REPLIES
+                : RosterPoll.Requirement.FRESH_MAJORITY;
         List<Contact> seeds = context.network().seeds().stream().distinct().toList();
         startPoll(
                 PeerSample.draw(context, seeds, WIDE_PEER_COUNT),

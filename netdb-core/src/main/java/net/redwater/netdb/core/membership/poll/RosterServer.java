@@ -3,6 +3,7 @@ package net.redwater.netdb.core.membership.poll;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.document.DocumentVote;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
@@ -70,8 +71,11 @@ public final class RosterServer {
     }
 
     public void handlePoll(IncomingRequest request, ByteReader reader) {
-        request.setReplyExtensions(versions.getOwnVersions().toExtensions());
-        if (reader.readInt() != context.settings().computeChecksum()) {
+        int settingsChecksum = reader.readInt();
+        reader.skip(DocumentVote.POLL_PADDING_BYTES);
+        request.setReplyExtensions(
+                context.documents().addVote(versions.getOwnVersions().toExtensions()));
+        if (settingsChecksum != context.settings().computeChecksum()) {
             request.reply(context.settings().encode(), null);
             return;
         }

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.membership.probe;
 
+import net.redwater.netdb.core.membership.maintenance.Gossip;
 import net.redwater.netdb.core.membership.state.PeerTime;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -19,6 +20,11 @@ public record ProbeReply(boolean optedOut, PeerTime time, long continuousMillis,
                 reader.readBoolean(), PeerTime.read(reader), reader.readLong(), reader.readLong(), reader.readLong());
         reader.requireEnd();
         return reply;
+    }
+
+    /** Returns the reply of a router that has opted out, as which one on the operators' denylist counts. */
+    ProbeReply toOptedOut() {
+        return new ProbeReply(true, time, continuousMillis, 0, gossipChecksum);
     }
 
     public byte[] encode() {

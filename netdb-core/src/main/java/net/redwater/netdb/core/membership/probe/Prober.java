@@ -82,14 +82,17 @@ public final class Prober {
             for (Response.Reply reply : response.replies()) {
                 ProbeReply decoded = context.decodeOrNull(() -> ProbeReply.decode(reply.payload()));
                 if (decoded != null) {
-                    replies.put(reply.floodfill().getPosition(), decoded);
+                    replies.put(
+                            reply.floodfill().getPosition(),
+                            context.documents().isDenied(reply.floodfill()) ? decoded.toOptedOut() : decoded);
                     recordReply(reply.floodfill().getPosition());
                     answeredSendMillis = Math.max(answeredSendMillis, sendMillis);
                     startListener.handleStart(reply.floodfill().getPosition(), sendMillis - decoded.continuousMillis());
                 }
             }
             Set<Long> busyPositions = new HashSet<>();
-            response.refusals()
+            response.refusals().stream()
+                    .filter(refusal -> !context.documents().isDenied(refusal.floodfill()))
                     .forEach(refusal -> busyPositions.add(refusal.floodfill().getPosition()));
             callback.accept(
                     new Result(replies, busyPositions, response.relayBusy() || wasStalled(sendMillis), sendMillis));

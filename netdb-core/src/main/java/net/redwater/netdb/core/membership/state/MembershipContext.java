@@ -7,6 +7,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.document.DocumentService;
+import net.redwater.netdb.core.document.DocumentVote;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.roster.Member;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The collaborators that every part of one router's membership protocol needs. */
 public record MembershipContext(
         Environment environment,
-        NetworkDefinition network,
+        DocumentService documents,
         RouterIdentity identity,
         QueryBudget channel,
         Admission admission,
@@ -49,6 +51,11 @@ public record MembershipContext(
 
     /** A timeout that fires later than this shows that the router's own thread was stalled. */
     private static final long MAX_TIMER_LAG_MILLIS = 500;
+
+    /** Returns the network with the seeds and the recovery of the latest document. */
+    public NetworkDefinition network() {
+        return documents.getStore().getNetwork();
+    }
 
     public long getWallMillis() {
         return environment.clock().getWallTimeMillis();
@@ -83,6 +90,7 @@ public record MembershipContext(
         return MembershipMessage.POLL
                 .createWriter()
                 .writeInt(settings.computeChecksum())
+                .writeBytes(new byte[DocumentVote.POLL_PADDING_BYTES])
                 .writeU8(baseCount);
     }
 
@@ -95,7 +103,7 @@ public record MembershipContext(
     }
 
     public NetworkParameters getParameters() {
-        return network.parameters();
+        return network().parameters();
     }
 
     public long getOwnPosition() {
@@ -103,7 +111,7 @@ public record MembershipContext(
     }
 
     public Roster getFounders() {
-        return cache.getTrustedRoster(getCrypto(), network.founders());
+        return cache.getTrustedRoster(getCrypto(), network().founders());
     }
 
     public boolean isFounder(long position) {
@@ -112,7 +120,7 @@ public record MembershipContext(
 
     /** Returns whether the network file's recovery removes {@code member}. */
     public boolean isDeclaredLost(Member member) {
-        NetworkRecovery recovery = network.recovery();
+        NetworkRecovery recovery = network().recovery();
         return recovery != null && recovery.isLost(member.getKey(), member.activationMillis());
     }
 

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.membership.state;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.VersionRange;
@@ -14,13 +15,16 @@ public final class ProtocolVersions {
     private static final int FAILED_POLL_COUNT = 8;
 
     private final LocalRoster local;
+    private final IntSupplier operatorVersion;
     private final int[] failedPollVersions = new int[FAILED_POLL_COUNT];
     private int nextPollIndex;
     private int polledRequiredVersion;
     private Extensions ownExtensions = VersionRange.SUPPORTED.toExtensions();
     private VersionRange ownVersions = VersionRange.SUPPORTED;
 
-    public ProtocolVersions(LocalRoster local) {
+    /** {@code operatorVersion} is the version that the network document makes both active and required, or 0. */
+    public ProtocolVersions(LocalRoster local, IntSupplier operatorVersion) {
+        this.operatorVersion = operatorVersion;
         this.local = local;
     }
 
@@ -57,7 +61,7 @@ public final class ProtocolVersions {
     }
 
     public ProtocolStatus getStatus() {
-        int activeVersion = local.getRoster().getVersionSupport().activeVersion();
+        int activeVersion = Math.max(local.getRoster().getVersionSupport().activeVersion(), operatorVersion.getAsInt());
         return new ProtocolStatus(
                 ownVersions,
                 Math.max(ownVersions.min(), Math.min(ownVersions.max(), activeVersion)),
@@ -65,6 +69,8 @@ public final class ProtocolVersions {
     }
 
     private int getRequiredVersion() {
-        return Math.max(local.getRoster().getVersionSupport().requiredVersion(), polledRequiredVersion);
+        return Math.max(
+                local.getRoster().getVersionSupport().requiredVersion(),
+                Math.max(polledRequiredVersion, operatorVersion.getAsInt()));
     }
 }

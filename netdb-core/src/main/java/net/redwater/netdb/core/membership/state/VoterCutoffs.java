@@ -43,7 +43,9 @@ public record VoterCutoffs(List<Long> timesMillis) {
         long networkAgeMillis = Math.max(0, promotionMillis - foundingMillis);
         return foundingMillis
                 + networkAgeMillis
-                - Math.min(networkAgeMillis / 2, VOTING_AGE_PROBATION_COUNT * parameters.probationMillis());
+                - Math.min(
+                        networkAgeMillis / 2,
+                        VOTING_AGE_PROBATION_COUNT * parameters.getInitial().probationMillis());
     }
 
     /** Returns how long a floodfill counts in the former sets too. It exceeds the clocks' differences and the time of a removal. */
@@ -51,8 +53,10 @@ public record VoterCutoffs(List<Long> timesMillis) {
         return MajorityLease.getLossTimeoutMillis(parameters);
     }
 
+    /** Promotions follow the network file's values, so that floodfills with different documents share their cutoffs. */
     private static long getIntervalMillis(NetworkParameters parameters) {
-        return Math.max(parameters.probationMillis(), SETTLEMENTS_PER_INTERVAL * getSettlementMillis(parameters));
+        NetworkParameters initial = parameters.getInitial();
+        return Math.max(initial.probationMillis(), SETTLEMENTS_PER_INTERVAL * getSettlementMillis(initial));
     }
 
     static VoterCutoffs decode(byte[] bytes) {
