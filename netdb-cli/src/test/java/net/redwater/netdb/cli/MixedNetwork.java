@@ -84,6 +84,10 @@ final class MixedNetwork implements AutoCloseable {
             }
         }
 
+        void stopProcess() throws Exception {
+            process.terminateProcess();
+        }
+
         boolean isRestarting() {
             return lock.isWriteLocked();
         }

@@ -3,6 +3,7 @@ package net.redwater.netdb.fuzz;
 import java.util.List;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.wire.MalformedMessageException;
+import net.redwater.netdb.router.config.DocumentFile;
 import net.redwater.netdb.router.toml.ConfigurationException;
 
 /**
@@ -54,6 +55,10 @@ final class Parsers {
                     "core.membership.poll.DeltaReply#decode",
                     "core.membership.admission.Enrollment$StoredEntry#decode",
                     "core.membership.admission.FormerMembers$FormerMember#read",
+                    "core.document.SignedDocument#decode",
+                    "core.document.NetworkDocument#decode",
+                    "core.document.DocumentVote#decode",
+                    "core.document.DocumentRequest#decode",
                     "core.tunnel.FirstHop#read",
                     "core.tunnel.FirstHopSet#decodeHops",
                     "core.tunnel.link.BuildRequest#decode",
@@ -109,6 +114,10 @@ final class Parsers {
             findFileParser("router.config.ServiceKeyFile#parse", ValidTexts.SERVICE_KEY),
             findFileParser("router.config.RouterConfigFile#mapConfig", ValidTexts.ROUTER_CONFIG),
             findFileParser("router.config.NetworkFileMapper#mapDefinition", ValidTexts.NETWORK),
+            findFileParser("router.config.NetworkFileMapper#mapDefinition", ValidTexts.OPERATED_NETWORK),
+            findFileParser("router.config.DocumentFile#mapDocument", DocumentFile.formatDocument(ValidTexts.DOCUMENT)),
+            findValueParser("router.config.DocumentFile#parseRange", "2001:db8::/48"),
+            findValueParser("core.document.SignedDocument#parseBase64", ValidTexts.DOCUMENT.toBase64()),
             findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("faults")),
             findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("hot-key")),
             findFileParser("testbed.scenario.ScenarioFile#parse", ValidTexts.readScenario("redwater")));

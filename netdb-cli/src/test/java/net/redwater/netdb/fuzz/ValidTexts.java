@@ -7,15 +7,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.document.Denylist;
+import net.redwater.netdb.core.document.DocumentChain;
+import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.record.ClientKey;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.OperatorKey;
+import net.redwater.netdb.core.record.ParameterChange;
+import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.NetworkRecovery;
+import net.redwater.netdb.core.routing.Operators;
 import net.redwater.netdb.core.wire.Checksums;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.ContactText;
+import net.redwater.netdb.router.config.DocumentFile;
+import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 
 /** A valid example of each text format, from which mutation starts. */
@@ -56,6 +69,26 @@ final class ValidTexts {
             address_prefix_rules = false
             seeds = ["%s"]
             """.formatted(CONTACT) + formatFounder(1) + formatFounder(2) + formatFounder(3) + formatFounder(4);
+
+    private static final SigningKeyPair OPERATOR =
+            new StandardCryptoSuite().deriveSigningKeyPair(new byte[Identity.SEED_BYTES]);
+    private static final DocumentChain EMPTY_CHAIN = DocumentChain.of(
+            new StandardCryptoSuite(),
+            NetworkFile.parse("network", NETWORK)
+                    .withOperators(new Operators(List.of(OperatorKey.of(OPERATOR.publicKey())), 1)));
+    static final SignedDocument DOCUMENT = new SignedDocument(
+                    EMPTY_CHAIN
+                            .createDraft()
+                            .withChanges(
+                                    List.of(new ParameterChange(1_900_000_000_000L, 0, 60_000, 60_000, 600_000, 1000)))
+                            .withSeeds(List.of(ContactText.parse(CONTACT)))
+                            .withDenylist(new Denylist(List.of(7L), List.of(DocumentFile.parseRange("192.0.2.0/24"))))
+                            .withRecovery(new NetworkRecovery(
+                                    1000, Set.of(RecordKey.parse(ROUTER_KEY), new RecordKey(1, 2, 3, 4)))),
+                    List.of())
+            .addSignature(new StandardCryptoSuite(), OPERATOR);
+    static final String OPERATED_NETWORK = NetworkFile.formatDefinition(
+            EMPTY_CHAIN.addDocument(new StandardCryptoSuite(), DOCUMENT).toDefinition());
 
     private ValidTexts() {}
 

@@ -11,10 +11,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.document.DocumentService;
 import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.document.SubmissionResult;
+import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.NodeStatus;
@@ -120,7 +120,7 @@ public final class Router implements AutoCloseable {
         });
         connectionDiagnosis =
                 new ConnectionDiagnosis(environment, network, key, membership, replyMonitor, socket::getLocalEndpoint);
-        
+
         DocumentService documents = membership.getDocuments();
         documents.getStore().addListener(() -> ProtocolLogger.logDocument(documents.getStatus()));
         dispatcher.setPublishRefusalListener(

@@ -79,7 +79,7 @@ final class NetworkFileOptions {
             try {
                 NetworkDefinition network = NetworkFile.parse(
                         url.toString(),
-                        NetworkDownload.fetchText(HttpClient.newBuilder(), url, NetworkDownload.TIMEOUT));
+                        NetworkDownload.fetchText(url, NetworkDownload.TIMEOUT));
                 requireFingerprint(url.toString(), network, expected);
                 failures.forEach(this::printWarning);
                 return mergeNetworks(directory, known, url.toString(), removeUnsignedValues(network, known));

@@ -261,6 +261,58 @@ paths:
         "413": { $ref: "#/components/responses/BodyTooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/network:
+    get:
+      operationId: exportNetwork
+      summary: Get a network file with the latest document, and with seeds from the floodfill table.
+      responses:
+        "200":
+          description: The file.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [network_file, fingerprint, document_version, floodfill_count, healthy]
+                properties:
+                  network_file: { type: string, description: The text of network.toml. }
+                  fingerprint: { type: string, pattern: "^[0-9a-f]{32}$" }
+                  document_version: { type: integer, description: 0 if there is no document. }
+                  floodfill_count: { type: integer }
+                  healthy: { type: boolean, description: "If false, the seeds may be outdated." }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+  /v1/network/document:
+    post:
+      operationId: submitDocument
+      summary: Check a signed network document, store it and send it to floodfills.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [document]
+              additionalProperties: false
+              properties:
+                document: { type: string, description: "The field of that name from: netdb document inspect --json" }
+      responses:
+        "200":
+          description: The router and at least one floodfill have the document. Polls spread it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, version, holder_count, asked_count]
+                properties:
+                  status: { type: string, enum: [SAVED] }
+                  version: { type: integer }
+                  holder_count: { type: integer, description: How many of the asked floodfills have it. }
+                  asked_count: { type: integer, maximum: 32 }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/samples:
     post:
       operationId: sampleRouters
@@ -609,6 +661,13 @@ components:
             active_version: { type: integer, description: The highest version whose features the router uses. }
             required_version: { type: integer, description: Most floodfills speak no lower version. }
             upgrade_required: { type: boolean, description: Whether calls are refused because this release is too old. }
+        document:
+          type: object
+          properties:
+            has_operators: { type: boolean, description: Whether the network file has operator keys. }
+            version: { type: integer, description: "The network document's version, or 0." }
+            next_change_at: { type: [string, "null"], format: date-time, description: When parameters change next. }
+            settled: { type: boolean, description: Whether all changes are known to have reached the floodfills. }
         peers:
           type: object
           properties:

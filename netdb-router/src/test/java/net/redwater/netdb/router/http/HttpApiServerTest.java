@@ -76,6 +76,20 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void exportedNetworkHasTheFingerprintAndTakesNoDocumentWithoutOperatorKeys() throws Exception {
+        JsonNode export = api.callOperation("exportNetwork", 200);
+        NetworkDefinition exported = NetworkFile.parse("export", export.get("network_file").asText());
+        Operators operators = new Operators(List.of(OperatorKey.of(new byte[CryptoSuite.KEY_BYTES])), 1);
+        NetworkDocument draft = DocumentChain.of(new StandardCryptoSuite(), exported.withOperators(operators)).createDraft();
+        String document = new SignedDocument(draft, List.of()).toBase64();
+
+        assertThat(exported.seeds()).containsExactlyInAnyOrderElementsOf(network.getDefinition().seeds());
+        assertThat(export.get("fingerprint").asText()).isEqualTo(NetworkFile.computeFingerprint(network.getDefinition()));
+        assertThat(api.callOperation("submitDocument", parseJson("{'document': '" + document + "'}"), 400).get("message").asText())
+                .contains("has no operator keys");
+    }
+
+    @Test
     void lookupReturnsPublishedRecord() throws Exception {
         assertThat(api.callOperation("lookupRecord", address, 404).get("status").asText())
                 .isEqualTo("NOT_FOUND");

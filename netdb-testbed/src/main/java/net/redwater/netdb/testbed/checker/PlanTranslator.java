@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.attestation.KeyCapacity;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
@@ -66,7 +67,7 @@ final class PlanTranslator {
         return new ClockBounds(
                 network.clockSkewMillis(),
                 network.maxClockSkewMillis() + network.clockSkewMillis(),
-                plan.getScenario().load().getServiceLifetimeMillis(),
+                plan.getDocuments().getMaxLifetimeMillis(RecordType.SERVICE),
                 plan.getNetwork().parameters().getMaxRetentionMillis());
     }
 

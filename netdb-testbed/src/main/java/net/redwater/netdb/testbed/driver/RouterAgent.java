@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import net.redwater.netdb.core.document.SignedDocument;
+import net.redwater.netdb.core.document.SubmissionResult;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.testbed.plan.Fault;
 import net.redwater.netdb.testbed.plan.Plan;
@@ -97,11 +99,32 @@ final class RouterAgent {
             scheduleSnapshots(Math.max(host.getTimeMicros(), timeline.getWarmupStartMicros()) + offsetMicros);
             host.scheduleAt(timeline.getRunEndMicros() - FINAL_SNAPSHOT_LEAD_MICROS, this::recordSnapshot);
         }
+        if (planned.index() == 0) {
+            context.plan
+                    .getDocuments()
+                    .getSubmissions()
+                    .forEach((millis, document) ->
+                            host.scheduleAt(timeline.toMicros(millis), () -> submitDocument(document)));
+        }
         services.forEach(service -> service.applyTimeline(timeline));
         context.plan
                 .getRetiredKeyUses(planned.index())
                 .forEach(use -> new RetiredKeyAgent(context, router, use, timeline).start());
         new LookupGenerator(context, planned, router, timeline).scheduleNextLookup();
+    }
+
+    /** The checker expects the change, so the run cannot continue without it. */
+    private void submitDocument(SignedDocument document) {
+        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
+        if (instance == null) {
+            throw new IllegalStateException("change_parameters needs the first floodfill, which is down");
+        }
+        instance.process()
+                .runTask(() -> instance.node().getMembership().submitDocument(document, result -> {
+                    if (!(result instanceof SubmissionResult.Saved)) {
+                        throw new IllegalStateException("change_parameters gave " + result);
+                    }
+                }));
     }
 
     private void applyTransition(long millis) {

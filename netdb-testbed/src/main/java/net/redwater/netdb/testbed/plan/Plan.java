@@ -53,6 +53,7 @@ public final class Plan implements AddressTable {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Map<Endpoint, Integer> routerIndexes = new HashMap<>();
     private final FloodfillTable initialTable;
+    private final PlannedDocuments documents;
     private final NetworkDefinition network;
     private final List<Group> partitions;
     private final List<Group> retirements;
@@ -77,7 +78,12 @@ public final class Plan implements AddressTable {
                 .map(this::deriveFloodfill)
                 .toList();
         initialTable = FloodfillTable.of(floodfills);
-        network = defineNetwork(scenario, measuredStartMillis, floodfills);
+        documents = new PlannedDocuments(
+                scenario,
+                cryptoFactory.get(),
+                defineNetwork(scenario, measuredStartMillis, floodfills),
+                measuredStartMillis);
+        network = documents.getNetwork();
 
         EventResolver resolver = new EventResolver(
                 scenario,
@@ -151,6 +157,10 @@ public final class Plan implements AddressTable {
 
     public NetworkDefinition getNetwork() {
         return network;
+    }
+
+    public PlannedDocuments getDocuments() {
+        return documents;
     }
 
     public Workload getWorkload() {
@@ -288,7 +298,10 @@ public final class Plan implements AddressTable {
                 scenario.seed(),
                 scenario.network().probationMillis(),
                 scenario.load().getServiceLifetimeMillis(),
-                NetworkParameters.createDefault(scenario.seed()).routerLifetimeMillis(),
+                // The notice of a change is the longest retention.
+                scenario.getEvents(ScenarioEvent.ChangeParameters.class).isEmpty()
+                        ? NetworkParameters.createDefault(scenario.seed()).routerLifetimeMillis()
+                        : scenario.load().getServiceLifetimeMillis(),
                 scenario.network().maxClockSkewMillis(),
                 false);
         List<Long> rotationTimesMillis = scenario.getEvents(ScenarioEvent.Rotate.class).stream()

@@ -54,7 +54,9 @@ record RunSummary(
 
     private static EventMarker createMarker(Scenario scenario, ScenarioEvent event) {
         long fromMillis = event.interval().fromMillis();
-        boolean instantaneous = event instanceof ScenarioEvent.Rotate || event instanceof ScenarioEvent.Join;
+        boolean instantaneous = event instanceof ScenarioEvent.Rotate
+                || event instanceof ScenarioEvent.ChangeParameters
+                || event instanceof ScenarioEvent.Join;
         long untilMillis =
                 instantaneous ? fromMillis : Math.min(event.interval().untilMillis(), scenario.durationMillis());
         return new EventMarker(fromMillis / 1000.0, untilMillis / 1000.0, EventLabels.formatEvent(event));

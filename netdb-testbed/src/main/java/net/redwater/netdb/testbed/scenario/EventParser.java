@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import net.redwater.netdb.core.record.ParameterChange;
 import net.redwater.netdb.router.toml.TomlSection;
 import net.redwater.netdb.router.toml.TomlValue;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
@@ -25,6 +26,7 @@ final class EventParser {
         JOIN,
         CHURN,
         ROTATE,
+        CHANGE_PARAMETERS,
         FLASH_CROWD,
         LOAD,
         RETIRE,
@@ -59,6 +61,14 @@ final class EventParser {
                         parseRole(section),
                         section.get("percent_per_minute").asDouble(0, 1000));
             case ROTATE -> new ScenarioEvent.Rotate(interval);
+            case CHANGE_PARAMETERS ->
+                new ScenarioEvent.ChangeParameters(
+                        interval,
+                        section.get("effective_at").asDurationMillis(interval.fromMillis(), durationMillis),
+                        section.get("lifetime")
+                                .asDurationMillis(
+                                        ParameterChange.MIN_DURATION_MILLIS, ScenarioFile.MAX_DURATION_MILLIS),
+                        ScenarioFile.parseRotation(section));
             case FLASH_CROWD ->
                 new ScenarioEvent.FlashCrowd(
                         interval,
@@ -79,8 +89,9 @@ final class EventParser {
     private Interval parseInterval(TomlSection section, Kind kind) {
         long fromMillis = section.get("at").asDurationMillis(0, durationMillis);
         // Epochs and versions never decrease, so neither a rotation nor a delegation can be undone.
-        Optional<TomlValue> duration =
-                kind == Kind.ROTATE || kind == Kind.DELEGATE ? Optional.empty() : section.find("duration");
+        Optional<TomlValue> duration = kind == Kind.ROTATE || kind == Kind.CHANGE_PARAMETERS || kind == Kind.DELEGATE
+                ? Optional.empty()
+                : section.find("duration");
         return new Interval(
                 fromMillis,
                 duration.map(value -> fromMillis + value.asDurationMillis(1, ScenarioFile.MAX_DURATION_MILLIS))

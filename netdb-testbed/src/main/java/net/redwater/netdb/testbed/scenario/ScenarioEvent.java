@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.scenario;
 
 import java.util.List;
 import java.util.Locale;
+import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 
 /** One {@code [[event]]} table. It takes effect at the start of its interval and is undone at the end. */
@@ -64,6 +65,11 @@ public sealed interface ScenarioEvent {
 
     /** Every routing key rotates. */
     record Rotate(Interval interval) implements ScenarioEvent {}
+
+    /** The first floodfill submits a document that sets both records' lifetimes and the rotation from the scenario time {@code effectiveMillis} on. */
+    record ChangeParameters(
+            Interval interval, long effectiveMillis, long lifetimeMillis, EpochSchedule.Periodic rotation)
+            implements ScenarioEvent {}
 
     /** One service gets {@code percent} of all lookups. */
     record FlashCrowd(Interval interval, int targetRank, double percent) implements ScenarioEvent {}

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.toml.ConfigurationException;
 import net.redwater.netdb.router.toml.TomlFile;
 import net.redwater.netdb.router.toml.TomlSection;
 import net.redwater.netdb.router.toml.TomlValue;
@@ -82,7 +83,7 @@ public final class ScenarioFile {
                 parseRotation(section));
     }
 
-    private static EpochSchedule.Periodic parseRotation(TomlSection section) {
+    static EpochSchedule.Periodic parseRotation(TomlSection section) {
         long periodMillis =
                 parseDuration(section, "rotation_period", SECOND_MILLIS, EpochSchedule.DEFAULT.periodMillis());
         long spreadMillis = section.getDurationMillis("rotation_spread", 0, periodMillis, periodMillis);
