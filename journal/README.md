@@ -29,6 +29,7 @@ each decision; [docs](../docs) has the current ones.
 - [A last relay must not use a query twice, or late](query-replay.md)
 - [A source address proves nothing about a role](sender-authentication.md)
 - [Protocol versions](protocol-versions.md)
+- [The network document](network-document.md)
 - [How a record is flooded](flooding.md)
 - [The last relay floods a record itself](relay-floods.md)
 - [Rotating routing keys without a peak](rotation.md)

@@ -10,7 +10,10 @@
 
 **Cost.** `--network` overwrites seeds that were edited only in the stored copy. That combination used to be refused.
 
-**Still open.** Two histories give a new router the same file and the same datagrams:
+**Second fix.** `netdb export-network` writes current seeds, departed ones no longer count against live ones, and one live contact delivers the seeds of a [signed document](network-document.md).
+`NetworkDocumentTest.oneLiveSeedDeliversTheSignedSeeds` is the history below with operator keys.
+
+**Still open without operator keys.** Two histories give a new router the same file and the same datagrams:
 
 1. Two founders have left. The third lists 6 later floodfills, which confirm its roster.
 2. Two founders are down or out of reach. The third lies, and lists 6 Sybils, which confirm its roster.

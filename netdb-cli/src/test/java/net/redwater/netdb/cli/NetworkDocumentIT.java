@@ -2,8 +2,30 @@ package net.redwater.netdb.cli;
 
 import static net.redwater.netdb.cli.MixedNetwork.THIS_RELEASE;
 import static net.redwater.netdb.cli.NetdbCommandTest.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import net.redwater.netdb.cli.MixedNetwork.Node;
+import net.redwater.netdb.cli.api.ServiceRecordOptions;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ServiceAddress;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.EpochSchedule;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.router.CallTimeout;
+import net.redwater.netdb.router.config.DataDirectory;
+import net.redwater.netdb.router.config.NetworkFile;
+import net.redwater.netdb.router.config.ServiceKeyFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes adopt operator keys, and one document changes their rotation and lifetimes under load. The notice makes that take 5 minutes. */
 final class NetworkDocumentIT {
@@ -30,16 +52,20 @@ final class NetworkDocumentIT {
             runCalls(host, network.floodfills, effectiveTime.plusSeconds(5));
             absent.startProcess(THIS_RELEASE);
             absent.waitUntilHealthy();
-            JsonNode lastSave = runCalls(absent, network.getNodes(), effectiveTime.plus(NEW_PERIOD).plusSeconds(5));
+            JsonNode lastSave = runCalls(
+                    absent, network.getNodes(), effectiveTime.plus(NEW_PERIOD).plusSeconds(5));
 
             assertThat(Instant.parse(lastSave.path("expires_at").asText()))
                     .as("expiry by the new lifetime")
                     .isAfter(effectiveTime.plus(NEW_PERIOD).plus(NEW_LIFETIME).minusSeconds(10));
-            assertThat(runCommand("status", "--data-dir", absent.directory).stdout()).contains("Document:  version 1\n");
+            assertThat(runCommand("status", "--data-dir", absent.directory).stdout())
+                    .contains("Document:  version 1\n");
             assertThat(absent.readOutput()).contains("Network document 1 is in force");
             Path exported = directory.resolve("exported.toml");
-            runCommand("export-network", "--data-dir", absent.directory, "--out", exported).assertExitCode(0);
-            assertThat(runCommand("document", "inspect", "--network", exported).stdout()).contains("rotation_period 45s");
+            runCommand("export-network", "--data-dir", absent.directory, "--out", exported)
+                    .assertExitCode(0);
+            assertThat(runCommand("document", "inspect", "--network", exported).stdout())
+                    .contains("rotation_period 45s");
         }
     }
 
@@ -74,14 +100,26 @@ final class NetworkDocumentIT {
     private Instant submitChange(Node node, OperatorFiles operators) throws IOException {
         Path file = directory.resolve("document.toml");
         runCommand(
-                        "document", "create", "--data-dir", node.directory, "--out", file, "--submit-within", "10s",
-                        "--service-lifetime", NEW_LIFETIME.toSeconds() + "s", "--rotation-period", NEW_PERIOD.toSeconds() + "s")
+                        "document",
+                        "create",
+                        "--data-dir",
+                        node.directory,
+                        "--out",
+                        file,
+                        "--submit-within",
+                        "10s",
+                        "--service-lifetime",
+                        NEW_LIFETIME.toSeconds() + "s",
+                        "--rotation-period",
+                        NEW_PERIOD.toSeconds() + "s")
                 .assertExitCode(0);
         Path copy = Files.copy(file, directory.resolve("copy.toml"));
         runCommand("document", "sign", file, "--key", operators.getKeyFile(0)).assertExitCode(0);
         runCommand("document", "sign", copy, "--key", operators.getKeyFile(2)).assertExitCode(0);
         runCommand("document", "submit", file, "--data-dir", node.directory).assertBadInput("1 of the 2 signatures");
-        assertThat(runCommand("document", "submit", file, copy, "--data-dir", node.directory).assertExitCode(0).stdout())
+        assertThat(runCommand("document", "submit", file, copy, "--data-dir", node.directory)
+                        .assertExitCode(0)
+                        .stdout())
                 .contains("on 4 of the 4 floodfills");
         return Instant.parse(node.api.getStatus().at("/document/next_change_at").asText());
     }
@@ -93,14 +131,17 @@ final class NetworkDocumentIT {
         int index = 0;
         do {
             Path keyFile = directory.resolve(index % 8 + ".key");
-            ServiceAddress address = (Files.exists(keyFile) ? ServiceKeyFile.read(keyFile) : ServiceKeyFile.create(keyFile)).address();
+            ServiceAddress address =
+                    (Files.exists(keyFile) ? ServiceKeyFile.read(keyFile) : ServiceKeyFile.create(keyFile)).address();
             JsonNode previous = savesByKeyFile.get(keyFile);
             if (previous != null) {
-                JsonNode found = readers.get(index % readers.size()).api.lookupRecord(address, null, CallTimeout.DEFAULT);
+                JsonNode found =
+                        readers.get(index % readers.size()).api.lookupRecord(address, null, CallTimeout.DEFAULT);
                 assertThat(found.path("version")).as("lookup %s", found).isEqualTo(previous.path("version"));
             }
             saved = host.api.publishRecord(
-                    ServiceRecordOptions.createRequest(keyFile, new ServiceRecord(List.of(), Map.of("index", String.valueOf(index++)))),
+                    ServiceRecordOptions.createRequest(
+                            keyFile, new ServiceRecord(List.of(), Map.of("index", String.valueOf(index++)))),
                     CallTimeout.DEFAULT);
             assertThat(saved.path("status").asText()).as("publish %s", saved).isEqualTo("SAVED");
             savesByKeyFile.put(keyFile, saved);

@@ -27,11 +27,11 @@ final class NetworkDownload {
     private NetworkDownload() {}
 
     /** Follows redirects, except to plain HTTP. The message of an exception is a clause without the URL. */
-    static String fetchText(URI url, Duration timeout)
-            throws IOException, InterruptedException {
+    static String fetchText(URI url, Duration timeout) throws IOException, InterruptedException {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         CompletableFuture<Void> overflow = new CompletableFuture<>();
-        CompletableFuture<HttpResponse<Void>> exchange = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL)
+        CompletableFuture<HttpResponse<Void>> exchange = HttpClient.newBuilder()
+                .followRedirects(HttpClient.Redirect.NORMAL)
                 .build()
                 .sendAsync(
                         HttpRequest.newBuilder(url).build(),

@@ -2,7 +2,6 @@ package net.redwater.netdb.cli.router;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,9 +76,8 @@ final class NetworkFileOptions {
         List<String> failures = new ArrayList<>();
         for (URI url : urls) {
             try {
-                NetworkDefinition network = NetworkFile.parse(
-                        url.toString(),
-                        NetworkDownload.fetchText(url, NetworkDownload.TIMEOUT));
+                NetworkDefinition network =
+                        NetworkFile.parse(url.toString(), NetworkDownload.fetchText(url, NetworkDownload.TIMEOUT));
                 requireFingerprint(url.toString(), network, expected);
                 failures.forEach(this::printWarning);
                 return mergeNetworks(directory, known, url.toString(), removeUnsignedValues(network, known));

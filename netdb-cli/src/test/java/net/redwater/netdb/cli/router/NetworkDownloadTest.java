@@ -1,5 +1,13 @@
 package net.redwater.netdb.cli.router;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 final class NetworkDownloadTest {
     @TempDir
     private Path directory;
@@ -20,9 +28,11 @@ final class NetworkDownloadTest {
                 exchange.close();
             });
 
-            assertThatThrownBy(() -> fetchText(endless, Duration.ofMinutes(2))).hasMessageContaining("exceeds 1048576 bytes");
+            assertThatThrownBy(() -> fetchText(endless, Duration.ofMinutes(2)))
+                    .hasMessageContaining("exceeds 1048576 bytes");
             assertThatThrownBy(() -> fetchText(stalled, Duration.ofSeconds(1))).hasMessageContaining("within 1s");
-            assertThatThrownBy(() -> fetchText(downgraded, Duration.ofMinutes(2))).hasMessageContaining("status is 302");
+            assertThatThrownBy(() -> fetchText(downgraded, Duration.ofMinutes(2)))
+                    .hasMessageContaining("status is 302");
         }
     }
 

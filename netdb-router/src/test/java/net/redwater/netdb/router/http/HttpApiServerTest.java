@@ -14,17 +14,26 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.document.DocumentChain;
+import net.redwater.netdb.core.document.NetworkDocument;
+import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.OperatorKey;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.Operators;
 import net.redwater.netdb.router.Client;
 import net.redwater.netdb.router.LookupResult;
 import net.redwater.netdb.router.LoopbackNetwork;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.config.ClientKeyFile;
+import net.redwater.netdb.router.config.NetworkFile;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
@@ -78,14 +87,20 @@ final class HttpApiServerTest {
     @Test
     void exportedNetworkHasTheFingerprintAndTakesNoDocumentWithoutOperatorKeys() throws Exception {
         JsonNode export = api.callOperation("exportNetwork", 200);
-        NetworkDefinition exported = NetworkFile.parse("export", export.get("network_file").asText());
+        NetworkDefinition exported =
+                NetworkFile.parse("export", export.get("network_file").asText());
         Operators operators = new Operators(List.of(OperatorKey.of(new byte[CryptoSuite.KEY_BYTES])), 1);
-        NetworkDocument draft = DocumentChain.of(new StandardCryptoSuite(), exported.withOperators(operators)).createDraft();
+        NetworkDocument draft = DocumentChain.of(new StandardCryptoSuite(), exported.withOperators(operators))
+                .createDraft();
         String document = new SignedDocument(draft, List.of()).toBase64();
 
-        assertThat(exported.seeds()).containsExactlyInAnyOrderElementsOf(network.getDefinition().seeds());
-        assertThat(export.get("fingerprint").asText()).isEqualTo(NetworkFile.computeFingerprint(network.getDefinition()));
-        assertThat(api.callOperation("submitDocument", parseJson("{'document': '" + document + "'}"), 400).get("message").asText())
+        assertThat(exported.seeds())
+                .containsExactlyInAnyOrderElementsOf(network.getDefinition().seeds());
+        assertThat(export.get("fingerprint").asText())
+                .isEqualTo(NetworkFile.computeFingerprint(network.getDefinition()));
+        assertThat(api.callOperation("submitDocument", parseJson("{'document': '" + document + "'}"), 400)
+                        .get("message")
+                        .asText())
                 .contains("has no operator keys");
     }
 

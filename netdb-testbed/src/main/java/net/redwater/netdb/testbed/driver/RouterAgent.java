@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.driver;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.document.SignedDocument;
@@ -99,7 +100,7 @@ final class RouterAgent {
             scheduleSnapshots(Math.max(host.getTimeMicros(), timeline.getWarmupStartMicros()) + offsetMicros);
             host.scheduleAt(timeline.getRunEndMicros() - FINAL_SNAPSHOT_LEAD_MICROS, this::recordSnapshot);
         }
-        if (planned.index() == 0) {
+        if (planned.index() == context.plan.getSubmitterIndex()) {
             context.plan
                     .getDocuments()
                     .getSubmissions()
@@ -115,10 +116,8 @@ final class RouterAgent {
 
     /** The checker expects the change, so the run cannot continue without it. */
     private void submitDocument(SignedDocument document) {
-        RouterMachine.Instance instance = router.getMachine().findActiveInstance();
-        if (instance == null) {
-            throw new IllegalStateException("change_parameters needs the first floodfill, which is down");
-        }
+        RouterMachine.Instance instance =
+                Objects.requireNonNull(router.getMachine().findActiveInstance());
         instance.process()
                 .runTask(() -> instance.node().getMembership().submitDocument(document, result -> {
                     if (!(result instanceof SubmissionResult.Saved)) {

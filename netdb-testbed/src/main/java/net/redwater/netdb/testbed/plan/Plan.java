@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
@@ -161,6 +162,16 @@ public final class Plan implements AddressTable {
 
     public PlannedDocuments getDocuments() {
         return documents;
+    }
+
+    /** Returns the first router without a fault, which submits the documents, or -1 if there is none of either. */
+    public int getSubmitterIndex() {
+        return documents.getSubmissions().isEmpty()
+                ? -1
+                : IntStream.range(0, getRouters().size())
+                        .filter(index -> getFaults(index).isEmpty())
+                        .findFirst()
+                        .orElse(-1);
     }
 
     public Workload getWorkload() {

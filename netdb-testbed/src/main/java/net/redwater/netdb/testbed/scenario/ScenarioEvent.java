@@ -66,7 +66,7 @@ public sealed interface ScenarioEvent {
     /** Every routing key rotates. */
     record Rotate(Interval interval) implements ScenarioEvent {}
 
-    /** The first floodfill submits a document that sets both records' lifetimes and the rotation from the scenario time {@code effectiveMillis} on. */
+    /** A router without faults submits a document that sets both records' lifetimes and the rotation from the scenario time {@code effectiveMillis} on. */
     record ChangeParameters(
             Interval interval, long effectiveMillis, long lifetimeMillis, EpochSchedule.Periodic rotation)
             implements ScenarioEvent {}

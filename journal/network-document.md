@@ -1,0 +1,50 @@
+# The network document
+
+**Problem.** A changed parameter needed a restart of all routers, and one with the old file refused every call. A network file's seeds aged until nobody could join with it
+([bug 29](bug-29-lost-founders.md)). [The formats and rules](../docs/protocol/document.md) are in the manual.
+
+## Changing placement
+
+| Option | Operators | Load | Result |
+|---|---|---|---|
+| Three documents: write both placements, read the new one, drop the old one | Three rounds of signatures, each timed by hand | Twice the stores for two retentions | Not built. Every comparison of epochs would need two schedules. |
+| One document, all keys rotate at its time | One round | Up to three epochs per publish for one lifetime | Not built. It needs no history. |
+| **One document, each key keeps its epoch until its next new rotation** | One round | None | Chosen. Epoch numbers depend on all earlier changes, so a document lists them: 48 bytes each. |
+
+R3 already stores a record in every epoch of its life, so a change that all routers know one retention ahead is an ordinary rotation. The work was in making "all know" safe.
+
+A shortened lifetime that applied at once would let a version expire before its predecessor, which R2 assumes never happens. Records therefore expire no earlier than the last ones of the former lifetime.
+One function of the publish time then gives signing, validation, placement and retention.
+
+## The model
+
+`ParameterChangeModelTest` runs the production `ChangeGuard`, epochs and lifetimes in 14,976 histories: three changes, submitted early, late or after their time, dropped by a second document, with splits, failed downloads,
+isolations, restarts, erased disks and clock offsets. It was written before the rule was connected to polls.
+
+| Variant | Wrong read |
+|---|---|
+| All rules | None, and all routers resume |
+| Votes count whatever their schedule | Yes: a router whose downloads fail reads the old epoch |
+| No refusal interval | Yes: a late document hides saved records |
+| A change settles during a split | Yes: the other side saves under the old epochs |
+
+Wrong guesses:
+
+- The first design only checked the time at the submission. A split just after it keeps the document from a side that still serves, so each router needs its own evidence.
+- Postponing a late change instead of refusing calls needs agreement on the new time, which the membership protocol does not have.
+- Adding the due changes to the poll's settings checksum was the smallest change. A router whose clock is years behind would then fail every poll, and never learn the time.
+- The model's first run gave wrong reads: after a second document had dropped a change too late, a router with an erased disk saw no difference, and did not refuse. The model had let it read without replicas. Those remember the
+  dropped change and refuse, so the model now requires them. If most floodfills lose their disks in that interval, they have lost the records too.
+- A longer lifetime would have revived an expired majority lease. The lease takes the shortest retention since its renewal.
+
+## Ordering documents
+
+"The highest version wins" lets keys that were retired because they were stolen sign a higher version forever. Ranking key changes first stops that, but not a second key change by the same keys: with any fixed order,
+the thief grinds a digest or signs a longer chain. Only the floodfills know which came first, so the majority of three polls decides. `NetworkDocumentTest` has both cases.
+
+## Seeds
+
+A new router needed most of its seeds, so 3 live ones beside 3 departed ones were useless. Three fresh votes that are most of the *replies* now suffice, or two among up to 5 seeds, as in a wide poll.
+The cost: three hostile seeds decide while all honest ones are silent. `BUSY` counts as a reply, so overload does not give them that majority.
+
+A web server is trusted less than a member who hands over a file. The fingerprint pins the network and its first keys, and only signed seeds count.
