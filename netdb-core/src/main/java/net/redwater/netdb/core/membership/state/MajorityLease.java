@@ -16,7 +16,7 @@ public final class MajorityLease {
         EXPIRED;
 
         public static State fromAge(NetworkParameters parameters, long ageMillis) {
-            long durationMillis = getDurationMillis(parameters);
+            long durationMillis = parameters.getShortestRetentionMillis(RecordType.SERVICE, ageMillis);
             return ageMillis > durationMillis ? EXPIRED : 2 * ageMillis > durationMillis ? READ_ONLY : HELD;
         }
     }
