@@ -63,6 +63,30 @@ final class FloodfillFailureIT {
         }
     }
 
+    /** An ordinary lookup would be cancelled at this timeout, and have no record. */
+    @Test
+    void earlyLookupOfAKeyWithoutAQuorumPrintsItsLastKnownRecord() throws Exception {
+        try (RunningDevnet devnet = RunningDevnet.start(directory, "--floodfills", 5, "--routers", 10)) {
+            TestService service = TestService.create(directory);
+            JsonNode saved = service.publishRecord(devnet.getRelay(0).dataDirectory(), 1, "saved");
+            devnet.members().subList(0, 3).forEach(Member::killProcess);
+
+            JsonNode result = NetdbProcess.runCommand(
+                            "lookup",
+                            "--json",
+                            "--early-last-known",
+                            "--timeout",
+                            "9s",
+                            "--data-dir",
+                            devnet.getRelay(1).dataDirectory(),
+                            service.address())
+                    .parseJson();
+
+            assertThat(result.get("status").asText()).isEqualTo("UNAVAILABLE");
+            assertThat(result.at("/last_known/version")).isEqualTo(saved.get("version"));
+        }
+    }
+
     @Test
     @DisabledOnOs(OS.WINDOWS)
     void erasedMajorityGivesNoAnswerUntilTheOtherFloodfillsResume() throws Exception {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.LookupRequest;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -56,7 +57,7 @@ public final class Client implements AutoCloseable {
         this.metrics = metrics;
         this.clientFactory = clientFactory;
         this.closeListener = closeListener;
-        watches = watchTableFactory.apply((target, callback) -> startLookup(target, metrics.startLookup(), callback));
+        watches = watchTableFactory.apply((target, callback) -> startLookup(new LookupRequest(target, false), metrics.startLookup(), callback));
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */
@@ -86,12 +87,25 @@ public final class Client implements AutoCloseable {
 
     /** Like {@link #lookup(LookupTarget)}, but after {@code timeout} the lookup is cancelled and is {@link Failure.Unavailable}. */
     public CompletableFuture<LookupResult> lookup(LookupTarget target, CallTimeout timeout) {
-        Objects.requireNonNull(target, "target");
+        return submitLookup(new LookupRequest(target, false), timeout);
+    }
+
+    /**
+     * Like {@link #lookup(LookupTarget, CallTimeout)}, but does not wait for missing replicas to return. If no tunnel has delivered a
+     * quorum and some replica a live record, it ends with {@link Failure.Unavailable}, whose {@code lastKnown} has that record.
+     * That record may be outdated.
+     */
+    public CompletableFuture<LookupResult> lookupOrLastKnown(LookupTarget target, CallTimeout timeout) {
+        return submitLookup(new LookupRequest(target, true), timeout);
+    }
+
+    private CompletableFuture<LookupResult> submitLookup(LookupRequest request, CallTimeout timeout) {
+        LookupTarget target = Objects.requireNonNull(request.target(), "target");
         Objects.requireNonNull(timeout, "timeout");
         Consumer<OperationResult> recorder = metrics.startLookup();
         return dispatcher.applyTimeout(
                 dispatcher.<LookupResult>submitCancellable(
-                        callback -> startLookup(target, recorder, result -> {
+                        callback -> startLookup(request, recorder, result -> {
                             watches.handleResult(target, result);
                             callback.accept(result);
                         }),
@@ -195,10 +209,10 @@ public final class Client implements AutoCloseable {
     }
 
     private Cancellable startLookup(
-            LookupTarget target, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
+            LookupRequest request, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
         return getOrCreateClient()
                 .lookup(
-                        target,
+                        request,
                         recorder.andThen(metrics::recordLookupHealth)
                                 .andThen(result -> callback.accept(ResultMapper.toLookupResult(result))));
     }

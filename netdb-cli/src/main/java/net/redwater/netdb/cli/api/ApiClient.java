@@ -59,10 +59,12 @@ public final class ApiClient {
     }
 
     public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, CallTimeout timeout) {
-        return sendRequest(
-                "GET",
-                appendTimeout("/v1/records/" + target.toSecretText() + formatClientQuery(clientName), timeout),
-                null);
+        return lookupRecord(target, clientName, timeout, false);
+    }
+
+    JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, CallTimeout timeout, boolean earlyLastKnown) {
+        String uri = appendTimeout("/v1/records/" + target.toSecretText() + formatClientQuery(clientName), timeout);
+        return sendRequest("GET", earlyLastKnown ? appendParameter(uri, "last_known=early") : uri, null);
     }
 
     /** Reports each change of a record. Returns when the connection, once established, is lost. */
@@ -143,7 +145,11 @@ public final class ApiClient {
     }
 
     private static String appendTimeout(String uri, CallTimeout timeout) {
-        return timeout.isShorterThanDefault() ? uri + (uri.contains("?") ? "&" : "?") + "timeout=" + timeout : uri;
+        return timeout.isShorterThanDefault() ? appendParameter(uri, "timeout=" + timeout) : uri;
+    }
+
+    private static String appendParameter(String uri, String parameter) {
+        return uri + (uri.contains("?") ? "&" : "?") + parameter;
     }
 
     private static String formatClientQuery(@Nullable String clientName) {

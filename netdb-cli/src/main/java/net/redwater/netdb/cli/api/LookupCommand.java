@@ -40,6 +40,11 @@ public final class LookupCommand implements Callable<Integer> {
             description = "A key from 'netdb keygen --client', for a service that admits only authorized clients.")
     private @Nullable Path clientKeyFile;
 
+    @Option(
+            names = "--early-last-known",
+            description = "If too few replicas answer, print the last known record without waiting for the others. It may be outdated.")
+    private boolean earlyLastKnown;
+
     @Mixin
     private TimeoutOption timeout;
 
@@ -56,12 +61,15 @@ public final class LookupCommand implements Callable<Integer> {
         }
         if (watch) {
             timeout.requireAbsent("--watch");
+            if (earlyLastKnown) {
+                throw new IllegalArgumentException("--early-last-known cannot be combined with --watch");
+            }
             Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
                 api.watchRecord(target, clientName, result -> ResultPrinter.reportResult(output, result));
                 output.printProgress("Lost the connection to the router. Reconnecting.");
             });
         }
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout()));
+                output, dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout(), earlyLastKnown));
     }
 }

@@ -56,25 +56,30 @@ public final class DirectoryClient {
 
     /** Asks the replicas of {@code target}; nothing is cached (R10). {@code callback} runs once, within 10 s, unless the lookup is cancelled, which frees its capacity at once. */
     public Cancellable lookup(LookupTarget target, Consumer<OperationResult> callback) {
-        return operations.startCall(callback, trackedCallback -> lookups.addCall(target, trackedCallback));
+        return lookup(new LookupRequest(target, false), callback);
+    }
+
+    /** Like {@link #lookup(LookupTarget, Consumer)}, with the options of {@code request}. */
+    public Cancellable lookup(LookupRequest request, Consumer<OperationResult> callback) {
+        return operations.startCall(callback, trackedCallback -> lookups.addCall(request, trackedCallback));
     }
 
     private Cancellable startGuardedLookup(
-            LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
+            LookupRequest request, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
         return guard.runLookup(
                 waitMillis,
-                (totalWaitMillis, guardedCallback) -> startLookup(target, ticket, totalWaitMillis, guardedCallback),
+                (totalWaitMillis, guardedCallback) -> startLookup(request, ticket, totalWaitMillis, guardedCallback),
                 callback);
     }
 
     private Cancellable startLookup(
-            LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
-        VersionMemory.Slot versionSlot = slotFactory.apply(target.getKey());
-        ResultTimeCheck timeCheck = new ResultTimeCheck(context, target, versionSlot);
+            LookupRequest request, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback) {
+        VersionMemory.Slot versionSlot = slotFactory.apply(request.target().getKey());
+        ResultTimeCheck timeCheck = new ResultTimeCheck(context, request.target(), versionSlot);
         long sequenceNumber = operationCount++;
         LookupOperation operation = new LookupOperation(
                 context,
-                target,
+                request,
                 versionSlot,
                 ticket,
                 context.getMonotonicMillis() - waitMillis,

@@ -48,6 +48,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     private final ClientContext context;
     private final LookupTarget target;
+    private final boolean earlyLastKnown;
     private final VersionMemory.Slot versionSlot;
     private final Consumer<SignedRecord> recordObserver;
     private final Consumer<OperationResult> callback;
@@ -76,14 +77,15 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     LookupOperation(
             ClientContext context,
-            LookupTarget target,
+            LookupRequest request,
             VersionMemory.Slot versionSlot,
             AttemptQueue.Ticket ticket,
             long startMillis,
             Consumer<SignedRecord> recordObserver,
             Consumer<OperationResult> callback) {
         this.context = context;
-        this.target = target;
+        target = request.target();
+        earlyLastKnown = request.earlyLastKnown();
         this.versionSlot = versionSlot;
         this.startMillis = startMillis;
         this.recordObserver = recordObserver;
@@ -148,7 +150,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public boolean awaitsSilentReplicas() {
         ReplicaGroups groups = getGroups();
-        return scheduler.hasFullPoolResponded() && !tally.isRead(groups) && tally.lacksOnlySilentReplicas(groups);
+        return scheduler.hasFullPoolResponded()
+                && context.membership().isReadable()
+                && tally.getStrength(groups) == ReadTally.Strength.NONE
+                && tally.lacksOnlySilentReplicas(groups);
     }
 
     /** A key that is hot is asked of its replicas only once, and only by the share of lookups that they have room for. */
@@ -208,6 +213,14 @@ final class LookupOperation implements AttemptScheduler.Operation {
         if (sufficient && !isReadWithheld && tryFinishRead(groups, strength)) {
             return true;
         }
+        if (earlyLastKnown
+                && readGroups == null
+                && scheduler.haveAllTunnelsResponded()
+                && tally.hasLiveBody()
+                && !isRolledBack()) {
+            finishWithLastKnown(new OperationResult.Unavailable(TimeoutCause.MISSING_QUORUM_MESSAGE));
+            return true;
+        }
         int previousProgress = progress;
         progress = Math.max(progress, tally.measureProgress(groups));
         return progress > previousProgress
@@ -233,20 +246,21 @@ final class LookupOperation implements AttemptScheduler.Operation {
             return;
         }
         OperationResult failure = describeFailure(groups);
-        SignedRecord record = tally.getNewestRecord();
-        if (failure instanceof OperationResult.Unavailable unavailable
-                && record != null
-                && tally.hasLiveRecord()
-                && !isRolledBack()) {
-            saveVersion(
-                    record,
-                    false,
-                    () -> createResult(record, false) instanceof OperationResult.Found found
-                            ? unavailable.withLastKnown(found)
-                            : unavailable);
+        if (failure instanceof OperationResult.Unavailable unavailable && tally.hasLiveRecord() && !isRolledBack()) {
+            finishWithLastKnown(unavailable);
         } else {
             finish(failure);
         }
+    }
+
+    private void finishWithLastKnown(OperationResult.Unavailable failure) {
+        SignedRecord record = Objects.requireNonNull(tally.getNewestRecord());
+        saveVersion(
+                record,
+                false,
+                () -> createResult(record, false) instanceof OperationResult.Found found
+                        ? failure.withLastKnown(found)
+                        : failure);
     }
 
     /** Ends the wait for the replicas that provisional answers lack, so that a sufficient read gives the result now or when it arrives. */

@@ -173,7 +173,7 @@ final class ReadTally {
     }
 
     /** Returns whether the newest record is live, and has a live entry point that this reader may see. */
-    private boolean hasLiveBody() {
+    boolean hasLiveBody() {
         if (!hasLiveRecord()) {
             return false;
         }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.overload.AttemptQueue;
-import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Wait;
@@ -30,24 +29,24 @@ final class SharedLookups {
     @FunctionalInterface
     interface Starter {
         Cancellable start(
-                LookupTarget target, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback);
+                LookupRequest request, AttemptQueue.Ticket ticket, long waitMillis, Consumer<OperationResult> callback);
     }
 
     private final ClientContext context;
     private final Starter starter;
 
     /** In the order of their calls. Only the last of a target can be waiting. */
-    private final Map<LookupTarget, List<SharedLookup>> lookupsByTarget = new HashMap<>();
+    private final Map<LookupRequest, List<SharedLookup>> lookupsByRequest = new HashMap<>();
 
     SharedLookups(ClientContext context, Starter starter) {
         this.context = context;
         this.starter = starter;
     }
 
-    Cancellable addCall(LookupTarget target, Consumer<OperationResult> callback) {
-        List<SharedLookup> lookups = lookupsByTarget.computeIfAbsent(target, unused -> new ArrayList<>(1));
+    Cancellable addCall(LookupRequest request, Consumer<OperationResult> callback) {
+        List<SharedLookup> lookups = lookupsByRequest.computeIfAbsent(request, unused -> new ArrayList<>(1));
         if (lookups.isEmpty() || lookups.get(lookups.size() - 1).started) {
-            lookups.add(new SharedLookup(target, lookups));
+            lookups.add(new SharedLookup(request, lookups));
         }
         SharedLookup lookup = lookups.get(lookups.size() - 1);
         Call call = new Call(callback, context.getCallStartMillis(), context.openSpan());
@@ -80,7 +79,7 @@ final class SharedLookups {
     }
 
     private final class SharedLookup {
-        private final LookupTarget target;
+        private final LookupRequest request;
 
         /** All lookups of the target, this one included. */
         private final List<SharedLookup> lookups;
@@ -96,8 +95,8 @@ final class SharedLookups {
         /** The result of the first operation, if that has timed out before the deadline of some calls. */
         private @Nullable OperationResult timeoutResult;
 
-        SharedLookup(LookupTarget target, List<SharedLookup> lookups) {
-            this.target = target;
+        SharedLookup(LookupRequest request, List<SharedLookup> lookups) {
+            this.request = request;
             this.lookups = lookups;
         }
 
@@ -165,7 +164,7 @@ final class SharedLookups {
                 }
             }
             long deadlineMillis = startMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS;
-            operation = starter.start(target, ticket, getRunningMillis() - startMillis, result -> {
+            operation = starter.start(request, ticket, getRunningMillis() - startMillis, result -> {
                 if (getRunningMillis() >= deadlineMillis && isEmptyFailure(result)) {
                     retryLaterCalls(result);
                 } else {
@@ -183,7 +182,7 @@ final class SharedLookups {
             }
             if (!calls.isEmpty()) {
                 operation = starter.start(
-                        target,
+                        request,
                         ticket,
                         getRunningMillis() - calls.getLast().startMillis,
                         retryResult -> handleResult(isEmptyFailure(retryResult) ? result : retryResult));
@@ -210,7 +209,7 @@ final class SharedLookups {
             ticket.release();
             lookups.remove(this);
             if (lookups.isEmpty()) {
-                lookupsByTarget.remove(target);
+                lookupsByRequest.remove(request);
             } else if (lookups.size() <= MAX_PROMPT_OPERATION_COUNT) {
                 lookups.get(lookups.size() - 1).endDeferral();
             }

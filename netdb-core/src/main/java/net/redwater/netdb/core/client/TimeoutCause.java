@@ -4,6 +4,7 @@ import net.redwater.netdb.core.overload.PathDelay;
 
 /** Tells a caller why its call has reached the deadline. No decision depends on it. */
 final class TimeoutCause {
+    static final String MISSING_QUORUM_MESSAGE = "too few replicas answered";
 
     private TimeoutCause() {}
 
@@ -32,6 +33,6 @@ final class TimeoutCause {
             return OperationResult.Busy.DEFAULT;
         }
         return new OperationResult.Unavailable(
-                respondingTunnelCount > 0 ? "too few replicas answered" : "no tunnel delivered a response");
+                respondingTunnelCount > 0 ? MISSING_QUORUM_MESSAGE : "no tunnel delivered a response");
     }
 }

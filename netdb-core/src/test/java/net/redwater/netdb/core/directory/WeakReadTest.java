@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.LookupRequest;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -134,6 +135,48 @@ class WeakReadTest {
     }
 
     @Test
+    void earlyLastKnownRecordIsAFailureAndEndsNoOtherCall() {
+        crashAllButThreeReplicas();
+        startLookup();
+
+        startEarlyLookup();
+        fixture.advanceTime(3 * ATTEMPT_MILLIS + 100);
+
+        assertThat(results).singleElement().isInstanceOfSatisfying(OperationResult.Unavailable.class, unavailable -> {
+            assertThat(unavailable.lastKnown().record().getStamp()).isEqualTo(firstRecord.getStamp());
+            assertThat(unavailable.lastKnown().confirmed()).isFalse();
+        });
+    }
+
+    @Test
+    void earlyLookupStillReturnsAWeakRead() {
+        crashReplicas(groups.getWitnesses());
+
+        startEarlyLookup();
+        fixture.advanceTime(2 * ATTEMPT_MILLIS + 100);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+    }
+
+    @Test
+    void earlyLastKnownRecordIsNeverOlderThanAnEarlierResult() {
+        fixture.publish(2);
+        assertFindsSecondRecord();
+        results.clear();
+        crashAllButThreeReplicas();
+        serveFirstRecordExceptAt(List.of());
+
+        startEarlyLookup();
+        fixture.advanceTime(9500);
+
+        assertThat(results)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        OperationResult.Unavailable.class,
+                        unavailable -> assertThat(unavailable.lastKnown()).isNull());
+    }
+
+    @Test
     void finalAttemptFindsReplicasThatHaveReturned() {
         tunnels.forEach(tunnel -> tunnel.omittedReplicas = getAllButThreeReplicas());
         startLookup();
@@ -148,6 +191,10 @@ class WeakReadTest {
 
     private void startLookup() {
         client.lookup(fixture.records.service.address(), results::add);
+    }
+
+    private void startEarlyLookup() {
+        client.lookup(new LookupRequest(fixture.records.service.address(), true), results::add);
     }
 
     private void assertFindsSecondRecord() {

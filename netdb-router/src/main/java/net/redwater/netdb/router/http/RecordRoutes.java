@@ -18,7 +18,7 @@ import net.redwater.netdb.router.Watch;
 /** Operations on one record: look it up, watch it, publish it once, list its replicas. */
 record RecordRoutes(Router router, NamedClients clients) {
     void addRoutes(RouteTable routes) {
-        routes.addRoute(HttpMethod.GET, "/v1/records/*", this::lookupRecord, "client", "timeout");
+        routes.addRoute(HttpMethod.GET, "/v1/records/*", this::lookupRecord, "client", "timeout", "last_known");
         routes.addRoute(HttpMethod.GET, "/v1/watches/*", this::watchRecord, "client");
         routes.addRoute(HttpMethod.POST, "/v1/records", this::publishRecord, "timeout");
         routes.addRoute(HttpMethod.GET, "/v1/replicas/*", this::listReplicas);
@@ -27,9 +27,21 @@ record RecordRoutes(Router router, NamedClients clients) {
     private CompletableFuture<ApiResponse> lookupRecord(ApiRequest request) {
         LookupTarget target = LookupTarget.parse(request.pathParameter());
         CallTimeout timeout = request.parseTimeout();
+        boolean earlyLastKnown = parseEarlyLastKnown(request);
+        Client client = selectClient(request);
         return Futures.mapCancellably(
-                selectClient(request).lookup(target, timeout),
+                earlyLastKnown ? client.lookupOrLastKnown(target, timeout) : client.lookup(target, timeout),
                 result -> ResultJson.toResponse(ResultJson.encodeLookup(result)));
+    }
+
+    private static boolean parseEarlyLastKnown(ApiRequest request) {
+        String value = request.findQueryParameter("last_known").orElse("deadline");
+        return switch (value) {
+            case "early" -> true;
+            case "deadline" -> false;
+            default ->
+                throw new IllegalArgumentException("last_known is \"" + value + "\", expected early or deadline");
+        };
     }
 
     private CompletableFuture<ApiResponse> watchRecord(ApiRequest request) {

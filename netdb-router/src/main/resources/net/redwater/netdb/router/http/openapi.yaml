@@ -21,6 +21,12 @@ paths:
         - $ref: "#/components/parameters/Target"
         - $ref: "#/components/parameters/Client"
         - $ref: "#/components/parameters/Timeout"
+        - name: last_known
+          in: query
+          description: >-
+            When a key without a quorum ends as UNAVAILABLE with its last known record. With early, the lookup does not wait for
+            missing replicas to return.
+          schema: { type: string, enum: [deadline, early], default: deadline }
       responses:
         "200": { $ref: "#/components/responses/Success" }
         "400": { $ref: "#/components/responses/BadInput" }

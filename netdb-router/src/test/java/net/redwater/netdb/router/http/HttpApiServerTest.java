@@ -166,6 +166,16 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void lastKnownParameterIsValidatedAndChangesNoAnswer() throws Exception {
+        assertThat(api.callOperation("lookupRecord", address + "?last_known=soon", 400)
+                        .get("message")
+                        .asText())
+                .startsWith("last_known is \"soon\", expected early or deadline");
+
+        api.callOperation("lookupRecord", address + "?last_known=early", 404);
+    }
+
+    @Test
     void lookupReturnsRouterRecord() throws Exception {
         Router founder = network.getFounders().get(0);
         try (Client client = router.createClient("probe")) {
