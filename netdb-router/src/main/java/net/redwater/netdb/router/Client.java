@@ -57,7 +57,8 @@ public final class Client implements AutoCloseable {
         this.metrics = metrics;
         this.clientFactory = clientFactory;
         this.closeListener = closeListener;
-        watches = watchTableFactory.apply((target, callback) -> startLookup(new LookupRequest(target, false), metrics.startLookup(), callback));
+        watches = watchTableFactory.apply(
+                (target, callback) -> startLookup(new LookupRequest(target, false), metrics.startLookup(), callback));
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */

@@ -62,7 +62,8 @@ public final class ApiClient {
         return lookupRecord(target, clientName, timeout, false);
     }
 
-    JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, CallTimeout timeout, boolean earlyLastKnown) {
+    JsonNode lookupRecord(
+            LookupTarget target, @Nullable String clientName, CallTimeout timeout, boolean earlyLastKnown) {
         String uri = appendTimeout("/v1/records/" + target.toSecretText() + formatClientQuery(clientName), timeout);
         return sendRequest("GET", earlyLastKnown ? appendParameter(uri, "last_known=early") : uri, null);
     }

@@ -42,7 +42,8 @@ public final class LookupCommand implements Callable<Integer> {
 
     @Option(
             names = "--early-last-known",
-            description = "If too few replicas answer, print the last known record without waiting for the others. It may be outdated.")
+            description =
+                    "If too few replicas answer, print the last known record without waiting for the others. It may be outdated.")
     private boolean earlyLastKnown;
 
     @Mixin
@@ -70,6 +71,7 @@ public final class LookupCommand implements Callable<Integer> {
             });
         }
         return ResultPrinter.reportResult(
-                output, dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout(), earlyLastKnown));
+                output,
+                dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout(), earlyLastKnown));
     }
 }

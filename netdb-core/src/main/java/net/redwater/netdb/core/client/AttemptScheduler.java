@@ -346,7 +346,7 @@ public final class AttemptScheduler {
                 && !refused
                 && operation.expectsAllTunnels()
                 && context.lane().hasSlack()) {
-            Tunnel tunnel = attempts.selectPipelineTunnel();
+            Tunnel tunnel = attempts.selectPipelineTunnel(operation::prefersTunnel);
             if (tunnel == null || !context.hedgeBudget().tryAcquireToken(Evidence.WEAK_READ)) {
                 return;
             }

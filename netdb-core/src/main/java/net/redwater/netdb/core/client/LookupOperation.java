@@ -143,7 +143,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return !rolledBack
                 && tally.lacksOnlySilentReplicas(groups)
                 && (state == State.ASKING_REPLICAS
-                        ? direct.areSeniorsSilent(groups)
+                        ? direct.areSeniorsSilent(groups) || (isReadWithheld && direct.hasAskedAllReplicas())
                         : tally.getStrength(groups) == ReadTally.Strength.READ);
     }
 

@@ -105,15 +105,20 @@ final class SentAttempts {
         pipeline.awaitNextAttempt();
     }
 
-    /** Returns an offered tunnel without an attempt, or null if there is none or the attempts in flight may already complete the weakest read. */
+    /**
+     * Returns an offered tunnel for a pipelined attempt, or null. It is one that {@code isPreferred} and has no attempt in flight, or
+     * an unused one while the attempts in flight cannot complete the weakest read.
+     */
     @Nullable
-    Tunnel selectPipelineTunnel() {
-        int expectedCount = respondingTunnels.size() + attempts.size() - pipeline.getAwaitedIndex();
-        return expectedCount < PoolKind.CLIENT.getTunnelCount()
-                ? selectTunnel(pool.getTunnels().stream()
-                        .filter(tunnel -> !hasUsed(tunnel))
-                        .toList())
-                : null;
+    Tunnel selectPipelineTunnel(Predicate<Tunnel> isPreferred) {
+        List<Tunnel> awaitedTunnels = attempts.subList(pipeline.getAwaitedIndex(), attempts.size()).stream()
+                .map(sent -> sent.attempt.tunnel())
+                .toList();
+        boolean lacksTunnels = respondingTunnels.size() + awaitedTunnels.size() < PoolKind.CLIENT.getTunnelCount();
+        return selectTunnel(pool.getTunnels().stream()
+                .filter(tunnel -> (lacksTunnels && !hasUsed(tunnel))
+                        || (!awaitedTunnels.contains(tunnel) && isPreferred.test(tunnel)))
+                .toList());
     }
 
     void cancelRequests() {

@@ -19,6 +19,7 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +121,24 @@ class WeakReadTest {
     }
 
     @Test
+    void provisionalReadAwaitsTheSilentReplicaThroughEveryTunnelInThreeRounds() {
+        byte[] answer = new DirectoryReply.Answer(firstRecord.getStamp(), fixture.getWallMillis())
+                .withProvisional(true)
+                .encode();
+        fixture.floodfills
+                .values()
+                .forEach(router -> router.handlerOverrides.put(
+                        RequestType.LOOKUP, request -> request.reply(answer, firstRecord.getBytes())));
+        crashReplicas(List.of(groups.senior().get(7)));
+
+        startLookup();
+        fixture.advanceTime(3 * ATTEMPT_MILLIS);
+
+        assertThat(results).singleElement().isInstanceOf(OperationResult.Found.class);
+        assertThat(tunnels).extracting(tunnel -> tunnel.requestCount).containsExactly(2, 1, 1, 1);
+    }
+
+    @Test
     void keyWithoutAQuorumGetsOneAttemptPerTunnelAndOneBeforeTheDeadline() {
         crashAllButThreeReplicas();
 
@@ -140,7 +159,7 @@ class WeakReadTest {
         startLookup();
 
         startEarlyLookup();
-        fixture.advanceTime(3 * ATTEMPT_MILLIS + 100);
+        fixture.advanceTime(4 * ATTEMPT_MILLIS);
 
         assertThat(results).singleElement().isInstanceOfSatisfying(OperationResult.Unavailable.class, unavailable -> {
             assertThat(unavailable.lastKnown().record().getStamp()).isEqualTo(firstRecord.getStamp());
