@@ -26,7 +26,7 @@ Three details keep the bound:
 - The slowest tunnel moves to a **random** later index. The order is then a random one, conditioned on an event of probability 4/5, which bounds every event
   on the order. At the last index, the four tunnels of the weakest read would all be hostile with 5p⁴ instead of p⁴. At the second, it would get most retries.
 - It moves **before** first hops are made to alternate. Afterwards, its successor would be one of only two tunnels, a factor of 1.5.
-- Nothing moves unless 5 tunnels are responsive. One of 4 would be 1.33.
+- Nothing moves unless the pool has 5 tunnels. One of 4 would be 1.33. At first all 5 had to be responsive; [now one may be withheld](stalling-hosts.md#the-slowest-tunnel-succeeded-late-ones).
 
 A relay on a tunnel can change which one is the slowest, and so cause further moves. It could already demote that tunnel by delaying one response.
 [The threat model](../docs/threat-model.md#fast-relays) has the measured exposure. Its 1.254 for both ends has a standard error of 0.02.

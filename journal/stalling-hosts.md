@@ -19,3 +19,8 @@ requests acknowledgments nor reports an overdue response, and a last relay sends
 | At a mean lag of 7 ms | 1,648; 1,317; 1,357; 1,418 | 504 | |
 | At a standing delay of 5 ms | 1,420; 1,304; 1,339; not run | | 4,220 |
 | **That, and it returns only below a mean lag of 6 ms** | 1,638; 1,269; 1,323; 1,437 | 464 | 4,329 |
+
+## The slowest tunnel succeeded late ones
+
+A pool avoided its slowest tunnel only while all 5 were responsive. But the first tunnel changes mostly when it is late, and is then withheld for 15 s. So its successor was the
+slowest one in a quarter of the cases. The withheld tunnel now counts. A relay gains no new choice by that: with an empty response it could already demote a tunnel that stayed responsive.

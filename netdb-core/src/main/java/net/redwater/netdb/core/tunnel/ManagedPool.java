@@ -193,7 +193,7 @@ final class ManagedPool implements TunnelPool {
     }
 
     void handleDegradation(OriginTunnel tunnel) {
-        ranking.demoteTunnel(tunnel);
+        demoteTunnel(tunnel);
         if (tunnel.getHealth() == TunnelHealth.FAILED && ranking.removeTunnel(tunnel)) {
             context.statistics().recordTunnelFailure();
             retireTunnel(tunnel);
@@ -229,7 +229,7 @@ final class ManagedPool implements TunnelPool {
         budget.recordSuccess(OriginTunnel.ROUND_TRIP_DATAGRAM_COUNT);
     }
 
-    /** A request got no useful response. Floodfills can cause this, so it may only affect the order of the tunnels (R12). */
+    /** Affects only the order of the tunnels, so it may follow a useless response, which floodfills can cause (R12). */
     void demoteTunnel(OriginTunnel tunnel) {
         ranking.demoteTunnel(tunnel);
         ranking.avoidSlowestTunnel();

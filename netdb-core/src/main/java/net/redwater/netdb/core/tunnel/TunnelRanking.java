@@ -49,31 +49,29 @@ final class TunnelRanking {
     }
 
     /**
-     * Moves the slowest responsive tunnel to a random later index if it is the first. That yields a random order, conditioned on an
-     * event with a probability of at least 4/5. No tunnel is closed or built for its round trip, so a relay that delays tunnels
-     * causes no further draw of a path. See journal/slowest-tunnel.md.
+     * Moves the pool's slowest tunnel to a random later index if it is the first that is offered. That yields a random order, conditioned on an
+     * event with a probability of at least 4/5. One withheld tunnel still counts, or the slowest could succeed each tunnel that is late once.
+     * No tunnel is closed or built for its round trip, so a relay that delays tunnels causes no further draw of a path. See journal/slowest-tunnel.md.
      */
     void avoidSlowestTunnel() {
-        OriginTunnel first = null;
-        int responsiveCount = 0;
+        List<OriginTunnel> offered = new ArrayList<>(tunnels.size());
         for (OriginTunnel tunnel : tunnels) {
-            if (tunnel.getHealth() == TunnelHealth.RESPONSIVE) {
-                responsiveCount++;
-                if (first == null) {
-                    first = tunnel;
-                } else if (tunnel.getMinRoundTripMillis() >= first.getMinRoundTripMillis()) {
-                    return;
-                }
+            if (tunnel.getHealth().compareTo(TunnelHealth.UNVERIFIED) <= 0) {
+                offered.add(tunnel);
             }
         }
-        if (first != null && responsiveCount >= TUNNELS_PER_AVOIDED_TUNNEL) {
-            tunnels.remove(first);
-            OriginTunnel predecessor = tunnels.stream()
-                    .filter(tunnel -> tunnel.getHealth() == TunnelHealth.RESPONSIVE)
-                    .toList()
-                    .get(context.environment().random().nextInt(responsiveCount - 1));
-            tunnels.add(tunnels.indexOf(predecessor) + 1, first);
+        if (tunnels.size() < TUNNELS_PER_AVOIDED_TUNNEL || offered.size() < TUNNELS_PER_AVOIDED_TUNNEL - 1) {
+            return;
         }
+        OriginTunnel first = offered.remove(0);
+        for (OriginTunnel tunnel : tunnels) {
+            if (!tunnel.equals(first) && tunnel.getMinRoundTripMillis() >= first.getMinRoundTripMillis()) {
+                return;
+            }
+        }
+        tunnels.remove(first);
+        OriginTunnel predecessor = offered.get(context.environment().random().nextInt(offered.size()));
+        tunnels.add(tunnels.indexOf(predecessor) + 1, first);
     }
 
     /** Returns a copy sorted by health. Where health is equal, consecutive tunnels have different first hops. */

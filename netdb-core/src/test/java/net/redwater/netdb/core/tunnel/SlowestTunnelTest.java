@@ -56,6 +56,28 @@ class SlowestTunnelTest {
     }
 
     @Test
+    void successorOfAWithheldTunnelIsUniformAmongAllButTheSlowest() {
+        setDistinctDelays();
+        int[] countsByRank = new int[CLIENT_TUNNEL_COUNT];
+        for (int index = 0; index < POOL_COUNT; index++) {
+            TunnelPool pool = fixture.createClientPool();
+            List<Tunnel> sorted = sortByRoundTrip(pool);
+            OriginTunnel withheld = (OriginTunnel) pool.getTunnels().get(0);
+
+            withheld.handleStall();
+            fixture.scheduler.advanceTime(1_000);
+
+            assertThat(pool.getTunnels()).hasSize(CLIENT_TUNNEL_COUNT - 1).doesNotContain(withheld);
+            countsByRank[sorted.indexOf(pool.getTunnels().get(0))]++;
+            pool.close();
+        }
+
+        assertThat(countsByRank[CLIENT_TUNNEL_COUNT - 1]).isLessThan(5);
+        assertThat(List.of(countsByRank[0], countsByRank[1], countsByRank[2], countsByRank[3]))
+                .allMatch(count -> count >= 30 && count <= 70);
+    }
+
+    @Test
     void stallOfTheFirstTunnelDoesNotMakeItTheSlowest() {
         setDistinctDelays();
         TunnelPool pool = fixture.createClientPool();
