@@ -34,6 +34,7 @@ each decision; [docs](../docs) has the current ones.
 - [The last relay floods a record itself](relay-floods.md)
 - [Rotating routing keys without a peak](rotation.md)
 - [Sybils next to a key](sybil-defenses.md)
+- [Floods of candidates, and floodfills per prefix](candidate-floods.md)
 
 ## Time
 

@@ -78,7 +78,7 @@ keeps a floodfill's age, so 8 senior identities could move to rented addresses f
 set serves one key for one day and is chosen months ahead. Binding age would bar volunteers with changing addresses from
 seniority. Honest floodfills of one provider would also share a position, and fail together. We did not measure those costs.
 
-Still open: established floodfills are not limited per prefix, so one prefix adds 8 a day without bound.
+Established floodfills have since been [limited per prefix](candidate-floods.md).
 
 ## Errors in the tests
 
