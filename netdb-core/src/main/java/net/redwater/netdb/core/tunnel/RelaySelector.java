@@ -11,16 +11,20 @@ import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.tunnel.onion.TunnelLimits;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** Draws relays uniformly from the router's sample, without regard to latency. */
 final class RelaySelector {
+    private record SampleSize(List<Contact> relays, FloodfillTable table, int count) {}
+
     private final RandomGenerator random;
     private final boolean addressPrefixRules;
     private final RelaySource source;
     private final MembershipView membership;
+    private @Nullable SampleSize sampleSize;
 
     RelaySelector(RandomGenerator random, NetworkParameters parameters, RelaySource source, MembershipView membership) {
         this.random = random;
@@ -31,10 +35,19 @@ final class RelaySelector {
 
     /** Returns the number of sampled relays that are not floodfills, up to {@link RelaySource#SUFFICIENT_SAMPLE_SIZE}. */
     int getSampleSize() {
-        return (int) source.getRelays().stream()
-                .filter(this::isPlainRelay)
-                .limit(RelaySource.SUFFICIENT_SAMPLE_SIZE)
-                .count();
+        SampleSize size = sampleSize;
+        // Every review of a tunnel asks.
+        if (size == null
+                || !size.table().equals(membership.getTable())
+                || !size.relays().equals(source.getRelays())) {
+            size = new SampleSize(
+                    List.copyOf(source.getRelays()), membership.getTable(), (int) source.getRelays().stream()
+                            .filter(this::isPlainRelay)
+                            .limit(RelaySource.SUFFICIENT_SAMPLE_SIZE)
+                            .count());
+            sampleSize = size;
+        }
+        return size.count();
     }
 
     /**

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.probe.SampleProof;
@@ -106,8 +105,7 @@ final class Census {
         }
         FloodfillTable voters = context.electorate().getAllVoters(local.getTable());
         boolean omitsSuspects = population == Population.UNSUSPECTED;
-        int populationSize =
-                countPopulation(voters.size(), position -> voters.findFloodfill(position) != null, population);
+        int populationSize = countPopulation(new Electorate.VoterSet(voters, Set.of()), population);
         for (Contact peer : table.drawContacts(
                 context.environment().random(),
                 count,
@@ -148,11 +146,9 @@ final class Census {
             if (!subset.contains(draw.position) || !sample.add(draw.position)) {
                 continue;
             }
-            int subsetSize = subsetSizes.computeIfAbsent(
-                    draw.population, kind -> countPopulation(subset.size(), subset::contains, kind));
+            int subsetSize = subsetSizes.computeIfAbsent(draw.population, kind -> countPopulation(subset, kind));
             int voterCount = voterCounts.computeIfAbsent(
-                    draw.population,
-                    kind -> countPopulation(voters.size(), position -> voters.findFloodfill(position) != null, kind));
+                    draw.population, kind -> countPopulation(new Electorate.VoterSet(voters, Set.of()), kind));
             // The smallest population has the largest share of members that can reply without a quorum. All voters that
             // have left the population since the draw may be outside the subset, and all that have entered it inside.
             populationSize = Math.min(populationSize, subsetSize - Math.max(0, voterCount - draw.populationSize));
@@ -165,14 +161,15 @@ final class Census {
         return Long.MIN_VALUE;
     }
 
-    /** Returns how many of the {@code memberCount} members whose positions {@code isMember} accepts are in {@code kind} now. */
-    private int countPopulation(int memberCount, LongPredicate isMember, Population kind) {
+    /** Returns how many of {@code voters} are in {@code kind} now. */
+    private int countPopulation(Electorate.VoterSet voters, Population kind) {
         long suspectCount = kind == Population.UNSUSPECTED
-                ? departures.getSuspectedPositions().stream()
-                        .filter(isMember::test)
-                        .count()
+                ? departures.countSuspectedMembers(voters.table())
+                        - voters.excludedPositions().stream()
+                                .filter(departures::isSuspected)
+                                .count()
                 : 0;
-        return memberCount - (isMember.test(context.getOwnPosition()) ? 1 : 0) - (int) suspectCount;
+        return voters.size() - (voters.contains(context.getOwnPosition()) ? 1 : 0) - (int) suspectCount;
     }
 
     /** Replies arrive before timeouts, so the draws from the first pending one on are no random sample yet. */

@@ -111,7 +111,7 @@ final class ContactMonitor {
     }
 
     boolean reachesTwoThirdsOfRemainingVoters() {
-        return streamRemainingReachabilities(Long.MIN_VALUE).allMatch(TableReachability::hasOverTwoThirds);
+        return streamReachabilities(getRemainingVoters(), Long.MIN_VALUE).allMatch(TableReachability::hasOverTwoThirds);
     }
 
     /** Returns the voters of the table that others have if they have completed this floodfill's prepared removals. */
@@ -120,8 +120,8 @@ final class ContactMonitor {
         return context.electorate().getRemainingVoters(table, preparedRemovals.findPendingPositions(table));
     }
 
-    private Stream<TableReachability> streamRemainingReachabilities(long sinceMillis) {
-        return getRemainingVoters().stream()
+    private Stream<TableReachability> streamReachabilities(List<Electorate.VoterSet> voterSets, long sinceMillis) {
+        return voterSets.stream()
                 .map(voters -> new TableReachability(
                         voters.size(),
                         departures
@@ -145,10 +145,13 @@ final class ContactMonitor {
         } else {
             local.recordInterruption();
         }
-        updateThirdProof(tables);
+        List<Electorate.VoterSet> remainingVoters = getRemainingVoters();
+        boolean lostTwoThirds = hasLostTwoThirdsSince(tables, remainingVoters, Long.MIN_VALUE);
+        updateThirdProof(tables, remainingVoters, lostTwoThirds);
         // A proof supersedes the failures before it, which the budget may need minutes to probe again.
         boolean cutOff = nowMillis - thirdProofMillis >= MAX_PROOF_AGE_MILLIS
-                || hasLostTwoThirdsSince(tables, isTableSmall() ? Long.MIN_VALUE : thirdProofMillis);
+                || (lostTwoThirds
+                        && (isTableSmall() || hasLostTwoThirdsSince(tables, remainingVoters, thirdProofMillis)));
         if (cutOff == local.isCutOff()) {
             return false;
         }
@@ -161,25 +164,27 @@ final class ContactMonitor {
     }
 
     /** Returns whether over two thirds of one of {@code tables}, or of the remaining table, have failed probes since {@code sinceMillis}. */
-    private boolean hasLostTwoThirdsSince(List<FloodfillTable> tables, long sinceMillis) {
-        return streamRemainingReachabilities(sinceMillis).anyMatch(TableReachability::isCutOff)
+    private boolean hasLostTwoThirdsSince(
+            List<FloodfillTable> tables, List<Electorate.VoterSet> remainingVoters, long sinceMillis) {
+        return streamReachabilities(remainingVoters, sinceMillis).anyMatch(TableReachability::isCutOff)
                 || tables.stream()
                         .anyMatch(table -> departures
                                 .getReachabilitySince(table, sinceMillis)
                                 .isCutOff());
     }
 
-    private void updateThirdProof(List<FloodfillTable> tables) {
+    private void updateThirdProof(
+            List<FloodfillTable> tables, List<Electorate.VoterSet> remainingVoters, boolean lostTwoThirds) {
         if (isTableSmall()) {
             thirdProofMillis = context.getMonotonicMillis();
             return;
         }
-        if (hasLostTwoThirdsSince(tables, Long.MIN_VALUE)) {
+        if (lostTwoThirds) {
             census.includeSuspects();
         }
         Predicate<TableReachability> isQuorum = counts -> !counts.isCutOff();
         long proofMillis = findProofMillis(tables, isQuorum);
-        for (Electorate.VoterSet voters : getRemainingVoters()) {
+        for (Electorate.VoterSet voters : remainingVoters) {
             if (!voters.excludedPositions().isEmpty() || !tables.contains(voters.table())) {
                 proofMillis = Math.min(proofMillis, census.findProofMillis(voters, isQuorum));
             }

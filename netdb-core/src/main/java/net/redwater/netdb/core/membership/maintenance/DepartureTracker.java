@@ -4,31 +4,33 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.membership.maintenance.Suspect.State;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.roster.Member;
-import net.redwater.netdb.core.membership.roster.Roster;
+import net.redwater.netdb.core.membership.roster.RosterDelta;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.QueryBudget;
 import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.TableReachability;
 import net.redwater.netdb.core.routing.FloodfillTable;
-import org.jspecify.annotations.Nullable;
 
 /** Probes the members that were found or reported silent, until they prove reachable or are due for removal. */
 final class DepartureTracker {
 
-    /** A report can bring a removal forward, so that floodfills agree on its slot, but never below this much silence. */
-    private static final long MIN_SILENCE_MILLIS = 30_000;
-
-    private static final int MIN_FAILURE_COUNT = 3;
+    private static final long MIN_SILENCE_MILLIS = RemovalSchedule.MIN_SILENCE_MILLIS;
 
     /** A return between two probes joins two short outages into a removal, so the interval is short while suspects are few. */
     private static final long MIN_PROBE_INTERVAL_MILLIS = 4000;
@@ -58,69 +60,23 @@ final class DepartureTracker {
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
 
-    /** What the latest probe of a suspect has shown. */
-    private enum State {
-        /** No probe has ended since the heartbeat or the report that raised the suspicion. */
-        UNVERIFIED,
-        UNREACHABLE,
-        /** It has asked to be removed, which shows that no partition separates it. */
-        OPTED_OUT,
-        /** It has replied, directly or to other floodfills. */
-        CLEARED
-    }
+    /** The suspects that the budget lets a floodfill probe in 2 s. More are a mass departure, whose members get only the probes that their removal needs. */
+    private static final int MAX_ROUTINE_SUSPECT_COUNT =
+            (int) (MembershipContext.TIMEOUT_MILLIS * QueryBudget.QUERIES_PER_MILLISECOND);
 
-    /** Times are monotonic, except {@code removalSlotMillis} and {@code firstFailureRunningMillis}. */
-    private static final class Suspect {
-        final Member member;
-        long removalSlotMillis;
-        long probeMillis;
-        long firstFailureMillis;
-        long firstFailureRunningMillis;
-        long lastFailedProbeMillis = Long.MIN_VALUE / 2;
+    /** While a quarter of the budget finds further silent members, the extent of a loss is unknown. */
+    private static final int MAX_RECENT_SILENCE_COUNT =
+            (int) (MIN_SILENCE_MILLIS * QueryBudget.QUERIES_PER_MILLISECOND / 4);
 
-        /** When the latest final probe was sent, or {@link Long#MAX_VALUE} until it has ended. */
-        long finalProbeMillis = Long.MIN_VALUE / 2;
-
-        long nextIndirectProbeMillis = Long.MIN_VALUE;
-        int failureCount;
-
-        /**
-         * Whether other floodfills have found it silent too. Only then does a report make every floodfill probe it (O4).
-         * A missing link is then unlikely, so the next indirect probe waits until the removal is near.
-         */
-        boolean corroborated;
-
-        State state = State.UNVERIFIED;
-
-        Suspect(Member member, long removalSlotMillis, long probeMillis) {
-            this.member = member;
-            this.removalSlotMillis = removalSlotMillis;
-            this.probeMillis = probeMillis;
-        }
-
-        boolean isSilent() {
-            return state == State.UNREACHABLE || state == State.OPTED_OUT;
-        }
-
-        boolean isUnreachableSince(long sinceMillis) {
-            return state == State.UNREACHABLE && lastFailedProbeMillis >= sinceMillis;
-        }
-
-        boolean isCleared() {
-            return state == State.CLEARED;
-        }
-
-        long getPosition() {
-            return member.getPosition();
-        }
-    }
+    /** Probes fail to count while this floodfill is overloaded, and a batch waits for so many of a member. */
+    private static final int MAX_AWAITED_FINAL_PROBE_COUNT = 3;
 
     private final MembershipContext context;
     private final LocalRoster local;
     private final Prober prober;
 
     /** Holds members of the roster only, which bounds it. */
-    private final Map<Long, Suspect> suspects = new LinkedHashMap<>();
+    private final SuspectSet suspects = new SuspectSet();
 
     /** The members whose latest reply was indirect. Their silence is no news, so it is not gossiped. */
     private final Set<Long> unlinkedPositions = new HashSet<>();
@@ -130,6 +86,9 @@ final class DepartureTracker {
 
     /** The slot that follows the latest jump of the slot clock by the removal delay. Earlier ones are of the former time. */
     private long minRemovalSlotMillis = Long.MIN_VALUE;
+
+    /** Until this monotonic time, further members of a loss are expected. Floodfills would remove different ones, and their counts would fail. */
+    private long lossDiscoveryEndMillis = Long.MIN_VALUE;
 
     DepartureTracker(MembershipContext context, LocalRoster local, Prober prober) {
         this.context = context;
@@ -143,7 +102,9 @@ final class DepartureTracker {
             handleDirectReply(position);
         } else if (result.isAbsent(position) && !isSuspected(position)) {
             // The earliest proposal wins, so a slot clock that may be behind must not shorten the others' probing.
-            addSuspect(position, getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
+            addSuspects(
+                    List.of(position),
+                    getRemovalSlotMillis(context.clockOffsets().getUncertaintyMillis()));
         }
     }
 
@@ -152,26 +113,27 @@ final class DepartureTracker {
      * the delay of indirect probes (R8).
      */
     void handleReports(Gossip gossip) {
-        boolean hasOwnFailure =
-                suspects.values().stream().anyMatch(suspect -> suspect.isSilent() && !suspect.corroborated);
+        boolean hasOwnFailure = !suspects.findAll(suspect -> suspect.isSilent() && !suspect.corroborated, 1)
+                .isEmpty();
         // The earliest removal time wins, so that of a clock which is behind would cut the removal delay short (R8).
         boolean isSenderBehind = context.getSlotClockMillis() - gossip.slotClockMillis() > SlotSchedule.SLOT_MILLIS;
-        long vacancyCount = RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL
-                ? Long.MAX_VALUE
-                : local.getTable().size() / MAX_UNVERIFIED_DIVISOR
-                        - countSuspects(suspect -> suspect.state == State.UNVERIFIED);
-        for (Gossip.DepartureReport report : gossip.departures()) {
-            if (report.corroborated() || hasOwnFailure) {
-                if (!suspects.containsKey(report.position()) && vacancyCount-- > 0) {
-                    addSuspect(report.position(), getRemovalSlotMillis(Long.MAX_VALUE));
-                }
-                handleReport(report, isSenderBehind ? Long.MAX_VALUE : report.removalMillis());
-            }
-        }
+        int vacancyCount = isTableSmall()
+                ? Integer.MAX_VALUE
+                : local.getTable().size() / MAX_UNVERIFIED_DIVISOR - suspects.count(State.UNVERIFIED);
+        List<Gossip.DepartureReport> reports = gossip.departures().stream()
+                .filter(report -> report.corroborated() || hasOwnFailure)
+                .toList();
+        List<Long> unknownPositions = reports.stream()
+                .map(Gossip.DepartureReport::position)
+                .filter(position -> suspects.find(position) == null)
+                .distinct()
+                .toList();
+        addSuspects(context.drawSample(unknownPositions, vacancyCount), getRemovalSlotMillis(Long.MAX_VALUE));
+        reports.forEach(report -> handleReport(report, isSenderBehind ? Long.MAX_VALUE : report.removalMillis()));
     }
 
     private void handleReport(Gossip.DepartureReport report, long removalMillis) {
-        Suspect suspect = suspects.get(report.position());
+        Suspect suspect = suspects.find(report.position());
         if (suspect != null) {
             suspect.removalSlotMillis =
                     Math.min(suspect.removalSlotMillis, Math.max(minRemovalSlotMillis, removalMillis));
@@ -179,57 +141,120 @@ final class DepartureTracker {
         }
     }
 
-    /** Forgets the suspects whose entries the roster no longer has. */
-    void handleRosterChange() {
-        Roster roster = local.getRoster();
-        suspects.values().removeIf(suspect -> !suspect.member.equals(roster.findMember(suspect.member.getPosition())));
-        unlinkedPositions.removeIf(position -> roster.findMember(position) == null);
+    /** Forgets the suspects whose entries {@code delta} has removed from the roster or replaced. */
+    void handleRosterChange(RosterDelta delta) {
+        if (delta.changes().isEmpty()) {
+            return;
+        }
+        suspects.clearTableCounts();
+        suspects.removeAll(delta.changes().stream()
+                .map(change -> suspects.find(change.position()))
+                .filter(Objects::nonNull)
+                .filter(suspect -> !suspect.member.equals(local.getRoster().findMember(suspect.position)))
+                .toList());
+        delta.changes().stream()
+                .filter(change -> change.member() == null)
+                .forEach(change -> unlinkedPositions.remove(change.position()));
     }
 
-    /**
-     * Sends the probes that are due. The final probes are sent only if {@code removalAllowed}, and in a large table only to the members whose
-     * positions {@code needsEvidence} accepts.
-     */
-    void probeSuspects(boolean removalAllowed, LongPredicate needsEvidence) {
+    /** Sends the probes that are due, apart from the {@link #sendFinalProbes final ones} of a large table. A small one's need {@code removalAllowed}. */
+    void probeSuspects(boolean removalAllowed) {
         restartDelaysAfterClockJump();
         long nowMillis = context.getMonotonicMillis();
-        suspects.values()
-                .removeIf(
-                        suspect -> suspect.isCleared() && nowMillis - suspect.probeMillis > REPORT_SUPPRESSION_MILLIS);
-        long suspectCount = countSuspects(suspect -> !suspect.isCleared());
+        long slotClockMillis = context.getSlotClockMillis();
+        long slotLeftMillis = SlotSchedule.roundUpToSlot(slotClockMillis) - slotClockMillis;
+        boolean sendsFinalProbes = removalAllowed
+                && isTableSmall()
+                && slotLeftMillis > MembershipContext.TIMEOUT_MILLIS
+                && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS;
+        long secondIntervalMillis = removalAllowed && isDepartureMassive() ? Long.MAX_VALUE : getProbeIntervalMillis(0);
+        long intervalMillis = getProbeIntervalMillis(countSuspectedMembers());
+        List<Suspect> expiredSuspects = new ArrayList<>();
         Map<QueryClass, List<Suspect>> dueSuspects = new EnumMap<>(QueryClass.class);
-        for (Suspect suspect : suspects.values()) {
-            QueryClass queryClass =
-                    suspect.isCleared() ? null : findDueProbe(suspect, removalAllowed, needsEvidence, suspectCount);
+        int recentSilenceCount = 0;
+        for (Suspect suspect : suspects.getAll()) {
+            long idleMillis = nowMillis - suspect.probeMillis;
+            QueryClass queryClass = null;
+            if (suspect.isCleared()) {
+                if (idleMillis > REPORT_SUPPRESSION_MILLIS) {
+                    expiredSuspects.add(suspect);
+                }
+            } else if (sendsFinalProbes && isRemovalNear(suspect, slotClockMillis)) {
+                queryClass = idleMillis > FINAL_PROBE_LEAD_MILLIS - slotLeftMillis ? QueryClass.FINAL_PROBE : null;
+            } else if (idleMillis >= (suspect.failureCount == 1 ? secondIntervalMillis : intervalMillis)) {
+                // Under heavy loss or overload, a late second probe would let each false report cause several others.
+                queryClass = suspect.failureCount <= 1 ? QueryClass.SUSPECT : QueryClass.RECHECK;
+            }
             if (queryClass != null) {
                 dueSuspects
                         .computeIfAbsent(queryClass, key -> new ArrayList<>())
                         .add(suspect);
             }
+            recentSilenceCount += suspect.isSilent() && !isSilenceLongEnough(suspect, nowMillis) ? 1 : 0;
         }
-        dueSuspects.forEach((queryClass, due) -> {
-            // Floodfills that cannot send all final probes in time prepare the same removals.
-            due.sort(Comparator.comparingLong(
-                    queryClass == QueryClass.FINAL_PROBE ? Suspect::getPosition : suspect -> suspect.probeMillis));
-            sendProbes(queryClass, due.subList(0, Math.min(due.size(), getVacancyCount(queryClass))));
-        });
+        suspects.removeAll(expiredSuspects);
+        if (recentSilenceCount > MAX_RECENT_SILENCE_COUNT) {
+            lossDiscoveryEndMillis = nowMillis + SlotSchedule.SLOT_MILLIS;
+        }
+        dueSuspects.forEach(
+                (queryClass, due) -> sendProbes(queryClass, selectLongestIdle(due, getVacancyCount(queryClass))));
+    }
+
+    /**
+     * Returns the first {@code maxCount} silent members, by position, that one more failed probe makes due and that {@code isExcluded} does
+     * not accept. Floodfills that need minutes for all of them then prepare and remove the same ones first.
+     */
+    List<Suspect> getRemovalQueue(Predicate<Member> isExcluded, int maxCount) {
+        long nowMillis = context.getMonotonicMillis();
+        long maxSlotMillis = context.getSlotClockMillis() + MembershipContext.TIMEOUT_MILLIS;
+        // Members that fall silent again and again must not delay the others for ever.
+        long minSilenceMillis = nowMillis < lossDiscoveryEndMillis
+                ? RemovalSchedule.getMaxProbeGapMillis(local.getTable().size()) / 2
+                : 0;
+        return suspects.findAll(
+                suspect -> suspect.isSilent()
+                        && suspect.removalSlotMillis <= maxSlotMillis
+                        && isSilenceLongEnough(suspect, nowMillis)
+                        && nowMillis - suspect.silenceStartMillis >= minSilenceMillis
+                        && !isExcluded.test(suspect.member),
+                maxCount);
+    }
+
+    /** Probes those silent {@code members} of a large table that have had no final probe for a slot, in this order. */
+    void sendFinalProbes(Stream<Member> members) {
+        long maxProbeMillis = context.getMonotonicMillis() - SlotSchedule.SLOT_MILLIS;
+        sendProbes(
+                QueryClass.FINAL_PROBE,
+                members.map(member -> suspects.find(member.getPosition()))
+                        .filter(suspect ->
+                                suspect != null && suspect.isSilent() && suspect.finalProbeMillis <= maxProbeMillis)
+                        .distinct()
+                        .limit(getVacancyCount(QueryClass.FINAL_PROBE))
+                        .toList());
+    }
+
+    /** Returns whether the result of a final probe of {@code suspect} is worth waiting for. */
+    static boolean expectsFinalProbe(Suspect suspect) {
+        return suspect.endedFinalProbeCount < MAX_AWAITED_FINAL_PROBE_COUNT;
+    }
+
+    boolean isDepartureMassive() {
+        return !isTableSmall() && countSuspectedMembers() > MAX_ROUTINE_SUSPECT_COUNT;
     }
 
     /** Probes some suspects without waiting for their intervals, because a partition may have ended. A reply makes the others due, and runs {@code returnListener}. */
     void expediteProbes(Runnable returnListener) {
         // In a large table, unverified reports fill the queue of the suspects' probes for minutes.
-        boolean small = RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL;
+        boolean small = isTableSmall();
         QueryClass queryClass = small ? QueryClass.SUSPECT : QueryClass.COUNT;
         int vacancyCount = Math.min(
                 small ? MAX_EXPEDITED_PROBE_COUNT : LARGE_TABLE_EXPEDITED_PROBE_COUNT, getVacancyCount(queryClass));
-        List<Suspect> uncleared = suspects.values().stream()
-                .filter(suspect -> small ? !suspect.isCleared() : suspect.isSilent())
-                .toList();
-
+        List<Suspect> uncleared =
+                suspects.findAll(suspect -> small ? !suspect.isCleared() : suspect.isSilent(), Integer.MAX_VALUE);
         // A batch would end only at the timeout of the members that are still silent.
         for (Suspect suspect : context.drawSample(uncleared, vacancyCount)) {
             prober.probePeers(queryClass, List.of(suspect.member.getContact()), 1, result -> {
-                if (suspect.isSilent() && result.isServing(suspect.getPosition())) {
+                if (suspect.isSilent() && result.isServing(suspect.position)) {
                     long dueMillis = context.getMonotonicMillis() - MAX_PROBE_INTERVAL_MILLIS;
                     uncleared.stream().filter(Suspect::isSilent).forEach(other -> other.probeMillis = dueMillis);
                     returnListener.run();
@@ -242,17 +267,15 @@ final class DepartureTracker {
     /** Returns the positions of the silent members for which an indirect probe is due, and notes that it is being sent. */
     List<Long> takeIndirectProbeTargets(LongPredicate needsCheck, int maxCount) {
         long nowMillis = context.getMonotonicMillis();
-        List<Long> targets = new ArrayList<>();
-        for (Suspect suspect : suspects.values()) {
-            if (suspect.isSilent()
-                    && nowMillis >= suspect.nextIndirectProbeMillis
-                    && (!suspect.corroborated || (needsCheck.test(suspect.getPosition()) && isRemovalNear(suspect)))
-                    && targets.size() < maxCount) {
-                suspect.nextIndirectProbeMillis = nowMillis + INDIRECT_PROBE_INTERVAL_MILLIS;
-                targets.add(suspect.member.getPosition());
-            }
-        }
-        return targets;
+        long slotClockMillis = context.getSlotClockMillis();
+        List<Suspect> targets = suspects.findAll(
+                suspect -> suspect.isSilent()
+                        && nowMillis >= suspect.nextIndirectProbeMillis
+                        && (!suspect.corroborated
+                                || (isRemovalNear(suspect, slotClockMillis) && needsCheck.test(suspect.position))),
+                maxCount);
+        targets.forEach(suspect -> suspect.nextIndirectProbeMillis = nowMillis + INDIRECT_PROBE_INTERVAL_MILLIS);
+        return targets.stream().map(suspect -> suspect.position).toList();
     }
 
     /** Takes the news that other floodfills reach a member like a reply of its own. */
@@ -265,14 +288,14 @@ final class DepartureTracker {
 
     /** Records that none of the floodfills that were asked reaches a member. */
     void handleIndirectSilence(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         if (suspect != null) {
             suspect.corroborated = !isUnlinked(position);
         }
     }
 
     void repeatIndirectProbe(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         if (suspect != null) {
             suspect.corroborated = false;
             suspect.nextIndirectProbeMillis = Long.MIN_VALUE;
@@ -284,18 +307,18 @@ final class DepartureTracker {
     }
 
     boolean isSuspected(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         return suspect != null && !suspect.isCleared();
     }
 
     boolean isSilent(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         return suspect != null && suspect.isSilent();
     }
 
     /** Returns whether the member at {@code position} has failed every probe for {@code minSilenceMillis} of running time. */
     boolean isSilentFor(long position, long minSilenceMillis) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         return suspect != null
                 && suspect.isSilent()
                 && context.clock().getRunningMillis() - suspect.firstFailureRunningMillis >= minSilenceMillis;
@@ -307,40 +330,66 @@ final class DepartureTracker {
 
     /** Returns whether the member at {@code position} is unreachable, by a probe sent at the monotonic time {@code sinceMillis} or later. */
     boolean isUnreachableSince(long position, long sinceMillis) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         return suspect != null && suspect.isUnreachableSince(sinceMillis);
     }
 
     boolean isOptedOut(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         return suspect != null && suspect.state == State.OPTED_OUT;
     }
 
     int countOptedOutMembers() {
-        return (int) suspects.keySet().stream().filter(this::isOptedOut).count();
+        return suspects.count(State.OPTED_OUT);
     }
 
     TableReachability getReachability(FloodfillTable table) {
-        return getReachabilitySince(table, Long.MIN_VALUE);
+        return new TableReachability(table.size(), suspects.count(table, State.UNREACHABLE));
     }
 
     /** Counts a member as silent only if it has failed a probe that was sent at the monotonic time {@code sinceMillis} or later. */
     TableReachability getReachabilitySince(FloodfillTable table, long sinceMillis) {
-        return new TableReachability(table.size(), (int) countSuspects(suspect ->
-                suspect.isUnreachableSince(sinceMillis) && table.findFloodfill(suspect.getPosition()) != null));
+        return sinceMillis == Long.MIN_VALUE
+                ? getReachability(table)
+                : new TableReachability(
+                        table.size(),
+                        suspects.count(suspect -> suspect.isUnreachableSince(sinceMillis)
+                                && table.findFloodfill(suspect.position) != null));
     }
 
-    /** Returns the positions of the members that are probed as suspects. */
-    List<Long> getSuspectedPositions() {
-        return suspects.keySet().stream().filter(this::isSuspected).toList();
+    /** Returns the number of members that are probed as suspects. */
+    int countSuspectedMembers() {
+        return suspects.getAll().size() - suspects.count(State.CLEARED);
     }
 
-    /** Returns a report for each member that has failed this floodfill's own probes, unless a link to it is missing. */
-    List<Gossip.DepartureReport> getReports() {
-        return suspects.values().stream()
-                .filter(suspect -> suspect.isSilent() && !isUnlinked(suspect.member.getPosition()))
-                .map(suspect -> new Gossip.DepartureReport(
-                        suspect.member.getPosition(), suspect.removalSlotMillis, suspect.corroborated))
+    int countSuspectedMembers(FloodfillTable table) {
+        return suspects.count(table, State.UNVERIFIED)
+                + suspects.count(table, State.UNREACHABLE)
+                + suspects.count(table, State.OPTED_OUT);
+    }
+
+    /** Returns the number of silent members whose removal time is {@code slotMillis} or earlier. */
+    int countSilentMembersDueBy(long slotMillis) {
+        return suspects.count(suspect -> suspect.isSilent() && suspect.removalSlotMillis <= slotMillis);
+    }
+
+    /**
+     * Returns a report for each member that has failed this floodfill's own probes, unless a link to it is missing. If there are more than
+     * {@code maxCount}, they are those that follow a random one.
+     */
+    List<Gossip.DepartureReport> getReports(int maxCount) {
+        Predicate<Suspect> isReported = suspect -> suspect.isSilent() && !isUnlinked(suspect.position);
+        List<Suspect> all = suspects.getAll();
+        long startPosition = all.size() <= maxCount
+                ? Long.MIN_VALUE
+                : all.get(context.environment().random().nextInt(all.size())).position;
+        List<Suspect> reported =
+                suspects.findAll(suspect -> suspect.position >= startPosition && isReported.test(suspect), maxCount);
+        reported.addAll(suspects.findAll(
+                suspect -> suspect.position < startPosition && isReported.test(suspect), maxCount - reported.size()));
+        return reported.stream()
+                .map(suspect ->
+                        new Gossip.DepartureReport(suspect.position, suspect.removalSlotMillis, suspect.corroborated))
                 .toList();
     }
 
@@ -351,28 +400,20 @@ final class DepartureTracker {
      */
     List<Member> getDueMembers(long slotMillis, long connectedSinceMillis, long heldMillis) {
         long nowMillis = context.getMonotonicMillis();
-        return findMembers(suspect -> getPreparationMillis(suspect) <= slotMillis
-                && nowMillis - Math.max(suspect.firstFailureMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
+        return findMembers(suspect -> suspect.removalSlotMillis <= slotMillis
+                && nowMillis - Math.max(suspect.silenceStartMillis, connectedSinceMillis) >= MIN_SILENCE_MILLIS
                 && (suspect.state == State.OPTED_OUT || nowMillis - heldMillis >= MIN_SILENCE_MILLIS));
-    }
-
-    /** Returns the number of silent members whose positions {@code needsEvidence} accepts, while final probes wait for the budget. */
-    long countFinalProbeBacklog(LongPredicate needsEvidence) {
-        return context.channel().countWaitingQueries(QueryClass.FINAL_PROBE) == 0
-                ? 0
-                : countSuspects(suspect ->
-                        suspect.isSilent() && isRemovalNear(suspect) && needsEvidence.test(suspect.getPosition()));
     }
 
     /** Returns whether {@code member} has failed a probe that was sent within the last {@code maxAgeMillis}. */
     boolean hasFailedProbeWithin(Member member, long maxAgeMillis) {
-        Suspect suspect = suspects.get(member.getPosition());
+        Suspect suspect = suspects.find(member.getPosition());
         return suspect != null && context.getMonotonicMillis() - suspect.lastFailedProbeMillis <= maxAgeMillis;
     }
 
     /** Returns the members that have failed every probe for {@code minSilenceMillis} of running time. */
     List<Member> getSilentMembers(long minSilenceMillis) {
-        return findMembers(suspect -> isSilentFor(suspect.member.getPosition(), minSilenceMillis));
+        return findMembers(suspect -> isSilentFor(suspect.position, minSilenceMillis));
     }
 
     /** The time by which the slot clock jumps is no silence, even if it passes for a suspend: nothing was probed in it (R8). */
@@ -380,7 +421,7 @@ final class DepartureTracker {
         long originMillis = getSlotClockOriginMillis();
         if (Math.abs(originMillis - slotClockOriginMillis) > SlotSchedule.SLOT_MILLIS) {
             minRemovalSlotMillis = getRemovalSlotMillis(0);
-            suspects.values().forEach(suspect -> suspect.removalSlotMillis = minRemovalSlotMillis);
+            suspects.getAll().forEach(suspect -> suspect.removalSlotMillis = minRemovalSlotMillis);
         }
         slotClockOriginMillis = originMillis;
     }
@@ -389,43 +430,30 @@ final class DepartureTracker {
         return context.getSlotClockMillis() - context.clock().getRunningMillis();
     }
 
-    private long getProbeIntervalMillis(Suspect suspect, long suspectCount) {
-        // Under heavy loss or overload, a late second probe would let each false report cause several others.
-        long intervalMillis = Math.max(
-                MIN_PROBE_INTERVAL_MILLIS,
-                suspect.failureCount == 1 ? 0 : suspectCount * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
+    private long getProbeIntervalMillis(long suspectCount) {
+        long intervalMillis = Math.max(MIN_PROBE_INTERVAL_MILLIS, suspectCount * PROBE_INTERVAL_MILLIS_PER_SUSPECT);
         long boundMillis = 1000L * local.getTable().size() / MAX_NETWORK_PROBES_PER_SECOND;
         return Math.min(MAX_PROBE_INTERVAL_MILLIS, Math.max(boundMillis, intervalMillis));
     }
 
-    private @Nullable QueryClass findDueProbe(
-            Suspect suspect, boolean removalAllowed, LongPredicate needsEvidence, long suspectCount) {
-        long idleMillis = context.getMonotonicMillis() - suspect.probeMillis;
-        if (removalAllowed && isRemovalNear(suspect)) {
-            long slotClockMillis = context.getSlotClockMillis();
-            if (RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL) {
-                long slotLeftMillis = SlotSchedule.roundUpToSlot(slotClockMillis) - slotClockMillis;
-                if (slotLeftMillis > MembershipContext.TIMEOUT_MILLIS && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS) {
-                    return idleMillis > FINAL_PROBE_LEAD_MILLIS - slotLeftMillis ? QueryClass.FINAL_PROBE : null;
-                }
-            } else if (slotClockMillis >= getPreparationMillis(suspect) - MembershipContext.TIMEOUT_MILLIS
-                    && needsEvidence.test(suspect.getPosition())
-                    && isFinalProbeUseful(suspect)) {
-                return QueryClass.FINAL_PROBE;
+    /** Takes time in proportion to {@code due}, which a sort would not. */
+    private static List<Suspect> selectLongestIdle(List<Suspect> due, int maxCount) {
+        Comparator<Suspect> byProbeTime = Comparator.comparingLong(suspect -> suspect.probeMillis);
+        Queue<Suspect> selected = new PriorityQueue<>(byProbeTime.reversed());
+        for (Suspect suspect : due) {
+            if (selected.size() < maxCount) {
+                selected.add(suspect);
+            } else if (maxCount > 0 && suspect.probeMillis < selected.element().probeMillis) {
+                selected.remove();
+                selected.add(suspect);
             }
         }
-        if (idleMillis < getProbeIntervalMillis(suspect, suspectCount)) {
-            return null;
-        }
-        return suspect.failureCount < MIN_FAILURE_COUNT - 1 ? QueryClass.SUSPECT : QueryClass.RECHECK;
+        return selected.stream().sorted(byProbeTime).toList();
     }
 
-    /** Returns whether one more failure can make {@code suspect} due, and no final probe of it is pending. */
-    private boolean isFinalProbeUseful(Suspect suspect) {
-        long nowMillis = context.getMonotonicMillis();
-        return suspect.failureCount > 0
-                && nowMillis - suspect.firstFailureMillis >= MIN_SILENCE_MILLIS - MembershipContext.TIMEOUT_MILLIS
-                && suspect.finalProbeMillis <= nowMillis - SlotSchedule.SLOT_MILLIS;
+    /** Returns whether a probe that is sent at {@code nowMillis} and fails completes the minimum silence. */
+    private static boolean isSilenceLongEnough(Suspect suspect, long nowMillis) {
+        return nowMillis - suspect.silenceStartMillis >= MIN_SILENCE_MILLIS - MembershipContext.TIMEOUT_MILLIS;
     }
 
     private int getVacancyCount(QueryClass queryClass) {
@@ -442,27 +470,29 @@ final class DepartureTracker {
         prober.probeEach(queryClass, targets, suspect -> suspect.member.getContact(), (suspect, result) -> {
             if (queryClass == QueryClass.FINAL_PROBE) {
                 suspect.finalProbeMillis = result.sendMillis();
+                suspect.endedFinalProbeCount++;
             }
             recordProbe(suspect, result);
         });
     }
 
-    private long getPreparationMillis(Suspect suspect) {
-        return RemovalSchedule.of(local.getTable()).getPreparationMillis(suspect.removalSlotMillis);
+    private static boolean isRemovalNear(Suspect suspect, long slotClockMillis) {
+        return suspect.removalSlotMillis <= slotClockMillis + SlotSchedule.SLOT_MILLIS;
     }
 
-    private boolean isRemovalNear(Suspect suspect) {
-        return getPreparationMillis(suspect) <= context.getSlotClockMillis() + SlotSchedule.SLOT_MILLIS;
-    }
-
-    private long countSuspects(Predicate<Suspect> condition) {
-        return suspects.values().stream().filter(condition).count();
+    private boolean isTableSmall() {
+        return RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL;
     }
 
     private List<Member> findMembers(Predicate<Suspect> condition) {
-        return suspects.values().stream()
-                .filter(suspect -> suspect.isSilent() && suspect.failureCount >= MIN_FAILURE_COUNT)
-                .filter(condition)
+        int minFailureCount = RemovalSchedule.of(local.getTable()).getMinFailureCount();
+        return suspects
+                .findAll(
+                        suspect -> suspect.failureCount >= minFailureCount
+                                && suspect.isSilent()
+                                && condition.test(suspect),
+                        Integer.MAX_VALUE)
+                .stream()
                 .map(suspect -> suspect.member)
                 .toList();
     }
@@ -474,12 +504,17 @@ final class DepartureTracker {
         return SlotSchedule.roundUpToSlot(context.getSlotClockMillis() + delayMillis);
     }
 
-    private void addSuspect(long position, long removalSlotMillis) {
-        Member member = local.getRoster().findMember(position);
-        if (member != null && position != context.getOwnPosition()) {
-            long probeMillis = context.getMonotonicMillis() - MAX_PROBE_INTERVAL_MILLIS;
-            suspects.put(position, new Suspect(member, removalSlotMillis, probeMillis));
-        }
+    private void addSuspects(List<Long> positions, long removalSlotMillis) {
+        long probeMillis = context.getMonotonicMillis() - MAX_PROBE_INTERVAL_MILLIS;
+        // Only verified reports spread, so floodfills must not all probe the same ones first.
+        RandomGenerator random = context.environment().random();
+        suspects.putAll(positions.stream()
+                .filter(position -> position != context.getOwnPosition())
+                .map(local.getRoster()::findMember)
+                .filter(Objects::nonNull)
+                .map(member ->
+                        new Suspect(member, removalSlotMillis, probeMillis - random.nextLong(SlotSchedule.SLOT_MILLIS)))
+                .toList());
     }
 
     private void handleDirectReply(long position) {
@@ -488,22 +523,26 @@ final class DepartureTracker {
     }
 
     private void clearSuspicion(long position) {
-        Suspect suspect = suspects.get(position);
+        Suspect suspect = suspects.find(position);
         if (suspect != null) {
-            suspect.state = State.CLEARED;
+            suspects.setState(suspect, State.CLEARED);
             suspect.probeMillis = context.getMonotonicMillis();
         }
     }
 
     private void recordProbe(Suspect suspect, Prober.Result result) {
-        long position = suspect.member.getPosition();
+        long position = suspect.position;
         if (result.isServing(position)) {
             handleDirectReply(position);
         } else if (result.isAbsent(position) && !suspect.isCleared()) {
-            suspect.state = result.hasReplied(position) ? State.OPTED_OUT : State.UNREACHABLE;
+            suspects.setState(suspect, result.hasReplied(position) ? State.OPTED_OUT : State.UNREACHABLE);
+            if (!RemovalSchedule.continuesSilence(
+                    result.sendMillis() - suspect.lastFailedProbeMillis,
+                    local.getTable().size())) {
+                suspect.silenceStartMillis = context.getMonotonicMillis();
+            }
             suspect.lastFailedProbeMillis = Math.max(suspect.lastFailedProbeMillis, result.sendMillis());
             if (suspect.failureCount++ == 0) {
-                suspect.firstFailureMillis = context.getMonotonicMillis();
                 suspect.firstFailureRunningMillis = context.clock().getRunningMillis();
             }
         }

@@ -68,7 +68,7 @@ public final class GossipExchange {
     public void handleGossipRequest(IncomingRequest request) {
         Gossip share = new Gossip(
                 context.drawSample(gossip.memberIds(), Gossip.MAX_ITEM_COUNT),
-                context.drawSample(gossip.departures(), Gossip.MAX_ITEM_COUNT),
+                gossip.departures(),
                 gossip.slotClockMillis());
         request.reply(MembershipMessage.EMPTY_PAYLOAD, share.encode());
     }

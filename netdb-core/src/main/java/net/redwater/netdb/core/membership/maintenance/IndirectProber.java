@@ -40,6 +40,7 @@ public final class IndirectProber {
     private final Prober prober;
     private final DepartureTracker departures;
     private int probeBudget;
+    private int skippedTickCount;
 
     IndirectProber(MembershipContext context, LocalRoster local, Prober prober, DepartureTracker departures) {
         this.context = context;
@@ -51,6 +52,11 @@ public final class IndirectProber {
     /** Renews the budget, and sends the indirect probes that are due. A corroborated silence is checked only if {@code needsCheck} accepts the position. */
     void handleTick(LongPredicate needsCheck) {
         probeBudget = MAX_PROBES_PER_TICK;
+        if (departures.isDepartureMassive() && ++skippedTickCount < PEER_COUNT) {
+            // Hundreds of suspects would take a quarter of the budget.
+            return;
+        }
+        skippedTickCount = 0;
         List<Long> positions = departures.takeIndirectProbeTargets(needsCheck, MAX_MEMBER_COUNT);
         if (positions.isEmpty()) {
             return;

@@ -3,19 +3,24 @@ package net.redwater.netdb.core.membership.maintenance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
+import net.redwater.netdb.core.membership.state.QueryBudget;
 import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.membership.state.RemovalSchedule;
 import net.redwater.netdb.core.membership.state.TableReachability;
@@ -26,6 +31,12 @@ import net.redwater.netdb.core.routing.FloodfillTable;
  * Those that still vouch for the member are then under a third, whenever they stop and whatever they reach.
  */
 final class RemovalAgreement {
+    /** A count covers one batch, while the final probes prepare the next. */
+    private static final int PROBED_QUEUE_LENGTH = 2 * QuorumProbe.MAX_QUESTION_COUNT;
+
+    /** The time by which the floodfills' slot clocks, and so their preparations, usually differ at most. */
+    private static final long MIN_REPEAT_MILLIS = 6000;
+
     /** The counts of one kind, which run one after the other. */
     private static final class CountQueue {
         final Queue<Member> waitingMembers = new ArrayDeque<>();
@@ -55,6 +66,9 @@ final class RemovalAgreement {
     /** The confirmed removals that wait for a recent probe, with the monotonic times until which their confirmations bind. */
     private final Map<Member, Long> confirmationEndMillis = new LinkedHashMap<>();
 
+    /** In a large table, the latest removal time that the current round counts. */
+    private long roundSlotMillis = Long.MIN_VALUE;
+
     private boolean withdrawalPending;
 
     /** {@code tableReducer} returns the subset of a table in which those that do not confirm a removal must be too few to serve. */
@@ -80,13 +94,7 @@ final class RemovalAgreement {
 
     /** Returns whether too few members have confirmed the removal of the member at {@code position} in a repeated count. */
     boolean isRefused(long position) {
-        return failures.get(local.getRoster().findMember(position)) == Failure.REFUSED;
-    }
-
-    /** Returns whether the removal of the member at {@code position} needs a failed probe to be prepared or completed. */
-    boolean needsEvidence(long position) {
-        return !preparedRemovals.isConfirmed(position)
-                || confirmationEndMillis.containsKey(local.getRoster().findMember(position));
+        return !failures.isEmpty() && failures.get(local.getRoster().findMember(position)) == Failure.REFUSED;
     }
 
     /** Forgets the counts of members that have returned or are gone, and completes the confirmed removals. */
@@ -95,25 +103,80 @@ final class RemovalAgreement {
         completeRemovals();
     }
 
-    /** Asks the table to confirm the removal of those {@code dueMembers} that this floodfill has prepared. Runs once per round. */
-    void proposeRemovals(List<Member> dueMembers) {
-        firstCounts.waitingMembers.clear();
-        repeatedCounts.waitingMembers.clear();
-        if (departures.countFinalProbeBacklog(position -> !preparedRemovals.isPending(position))
-                > QuorumProbe.MAX_QUESTION_COUNT) {
-            // The others are as far behind, so a count would fail, and halve the rate of the probes.
+    /**
+     * Asks the table to confirm the removals that this floodfill has prepared, if a round starts at {@code slotMillis}. {@code dueMembers}
+     * returns the members that are due by a slot.
+     */
+    void handleSlot(long slotMillis, LongFunction<List<Member>> dueMembers) {
+        RemovalSchedule schedule = RemovalSchedule.of(local.getTable());
+        if (schedule == RemovalSchedule.SMALL) {
+            List<Member> members = dueMembers.apply(slotMillis);
+            proposeRemovals(firstCounts, members);
+            proposeRemovals(repeatedCounts, members);
             return;
         }
+        long previousSlotMillis = slotMillis - SlotSchedule.SLOT_MILLIS;
+        if (departures.countSilentMembersDueBy(slotMillis) >= QuorumProbe.MAX_QUESTION_COUNT) {
+            roundSlotMillis = slotMillis;
+        } else if (schedule.isRoundStart(slotMillis)
+                || RemovalSchedule.startsEarlyRound(
+                        departures.countSilentMembersDueBy(previousSlotMillis),
+                        local.getTable().size())) {
+            roundSlotMillis = previousSlotMillis;
+        }
+        if (schedule.isRoundStart(slotMillis)) {
+            proposeRemovals(repeatedCounts, dueMembers.apply(roundSlotMillis));
+        }
+    }
+
+    /**
+     * Sends the final probes of a large table, and starts a first count once its batch is prepared. A member's final probe then precedes its
+     * removal so closely that it is the recent probe which that needs.
+     */
+    void advanceQueue(LongFunction<List<Member>> dueMembers) {
+        List<Suspect> queue = departures.getRemovalQueue(failures::containsKey, PROBED_QUEUE_LENGTH);
+        departures.sendFinalProbes(Stream.concat(
+                confirmationEndMillis.keySet().stream(),
+                queue.stream()
+                        .filter(suspect -> !preparedRemovals.isConfirmed(suspect.position))
+                        .map(suspect -> suspect.member)));
+        if (!firstCounts.countedMembers.isEmpty()) {
+            return;
+        }
+        List<Suspect> batch = queue.stream()
+                .filter(suspect -> suspect.removalSlotMillis <= roundSlotMillis
+                        && !confirmationEndMillis.containsKey(suspect.member))
+                .limit(QuorumProbe.MAX_QUESTION_COUNT)
+                .toList();
+        if (!batch.isEmpty()
+                && batch.stream()
+                        .noneMatch(suspect -> DepartureTracker.expectsFinalProbe(suspect)
+                                && !preparedRemovals.isPending(suspect.position))) {
+            Set<Member> members = batch.stream().map(suspect -> suspect.member).collect(Collectors.toSet());
+            proposeRemovals(
+                    firstCounts,
+                    dueMembers.apply(roundSlotMillis).stream()
+                            .filter(members::contains)
+                            .toList());
+        }
+    }
+
+    private void proposeRemovals(CountQueue queue, List<Member> dueMembers) {
+        queue.waitingMembers.clear();
         dueMembers.stream()
-                .filter(member -> !firstCounts.countedMembers.contains(member)
+                .filter(member -> failures.containsKey(member) == queue.equals(repeatedCounts)
+                        && !firstCounts.countedMembers.contains(member)
                         && !repeatedCounts.countedMembers.contains(member)
                         && !confirmationEndMillis.containsKey(member))
-                // Floodfills that need several counts then pass through the same rosters.
-                .sorted(Comparator.comparingLong(Member::getPosition))
-                .forEach(member ->
-                        (failures.containsKey(member) ? repeatedCounts : firstCounts).waitingMembers.add(member));
-        startCount(firstCounts);
-        startCount(repeatedCounts);
+                .forEach(queue.waitingMembers::add);
+        startCount(queue);
+    }
+
+    /** Floodfills that work through many removals drift apart by a part of the time that their probes take. */
+    private long getRepeatMillis(FloodfillTable table) {
+        long probeMillis =
+                (long) (departures.getReachability(table).silentCount() / QueryBudget.QUERIES_PER_MILLISECOND);
+        return Math.min(MIN_REPEAT_MILLIS + probeMillis, RemovalSchedule.getCountTimeoutMillis(table.size()) / 2);
     }
 
     private void startCount(CountQueue queue) {
@@ -153,6 +216,7 @@ final class RemovalAgreement {
                         .skipMembers(departures::isUnreachable)
                         .setQueryClass(QueryClass.REMOVAL_COUNT)
                         .setEffort(effort)
+                        .setRepeatMillis(effort == QuorumProbe.Effort.REPEATING ? 0 : getRepeatMillis(table))
                         .setDeadline(endMillis),
                 confirmed -> finishCount(
                         queue,

@@ -57,6 +57,9 @@ public final class RosterMaintainer {
     /** A missed removal of one member in this many is confirmed by a second poll at once. */
     private static final int MIN_SIDE_DIVISOR = 6;
 
+    /** The members of a batch that is too large for one request fell silent together, so a few show whether they have returned. */
+    private static final int VERIFIED_BATCH_SAMPLE_SIZE = 4;
+
     private final MembershipContext context;
     private final LocalRoster local;
     private final MembershipStore store;
@@ -283,15 +286,15 @@ public final class RosterMaintainer {
 
     /** Remembers the ages of the members that have left the roster since the last call. */
     public void handleRosterChange() {
-        for (RosterDelta.Change change :
-                context.cache().getDelta(observedRoster, local.getRoster()).changes()) {
+        RosterDelta delta = context.cache().getDelta(observedRoster, local.getRoster());
+        for (RosterDelta.Change change : delta.changes()) {
             Member previous = observedRoster.findMember(change.position());
             if (change.member() == null && previous != null) {
                 formerMembers.addMember(previous);
             }
         }
         observedRoster = local.getRoster();
-        departures.handleRosterChange();
+        departures.handleRosterChange(delta);
     }
 
     /** A change to this router's own entry cannot wait, nor can a missed listing whose activation is near (R8). */
@@ -341,24 +344,27 @@ public final class RosterMaintainer {
         replicaLease.setContinuous(enrollment.isOptedOut()
                 || new TableReachability(tables.get(0).memberCount(), members.silentCount())
                         .isCutOffWithout(optedOutCount));
-        if (RemovalSchedule.of(local.getTable()) != RemovalSchedule.SMALL) {
-            // The budget spreads the final probes over many seconds, and each is evidence only briefly.
-            prepareRemovals(context.getSlotClockMillis());
-        }
-        departures.probeSuspects(guard.allowsPreparation(), removalAgreement::needsEvidence);
-        gossip.setGossip(
-                new Gossip(candidates.getRecentMemberIds(), departures.getReports(), context.getSlotClockMillis()));
-        // Hundreds of prepared removals would keep a quarter of the budget busy, and their counts ask the others
-        // anyway.
+        boolean small = RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL;
+        departures.probeSuspects(guard.allowsPreparation());
+        gossip.setGossip(new Gossip(
+                candidates.getRecentMemberIds(),
+                departures.getReports(Gossip.MAX_ITEM_COUNT),
+                context.getSlotClockMillis()));
+        // The counts of a large table ask the others anyway.
         indirectProber.handleTick(position -> guard.isOpen()
-                && (RemovalSchedule.of(local.getTable()) == RemovalSchedule.SMALL
-                        || !preparedRemovals.isPending(position)
-                        || removalAgreement.isRefused(position)));
+                && (small
+                        || removalAgreement.isRefused(position)
+                        || !(departures.isDepartureMassive() || preparedRemovals.isPending(position))));
         long currentSlotMillis = SlotSchedule.roundDownToSlot(context.getSlotClockMillis());
         // The slot clock jitters, so the previous slot is not handled again; a larger step back is a clock correction.
         if (currentSlotMillis != slotMillis && currentSlotMillis != slotMillis - SlotSchedule.SLOT_MILLIS) {
             slotMillis = currentSlotMillis;
             handleSlot();
+        }
+        if (!small && guard.allowsPreparation()) {
+            // The budget spreads the final probes over many seconds, and each is evidence only briefly.
+            prepareRemovals(context.getSlotClockMillis());
+            removalAgreement.advanceQueue(this::findRemovableMembers);
         }
     }
 
@@ -446,7 +452,7 @@ public final class RosterMaintainer {
     /** A member that returns during the final probes is removed by some floodfills only. Its reply counts as the first of two polls. */
     private void verifyRemovals(List<Member> members) {
         List<Contact> contacts = members.stream()
-                .limit(Request.MAX_TARGETS)
+                .limit(members.size() <= Request.MAX_TARGETS ? members.size() : VERIFIED_BATCH_SAMPLE_SIZE)
                 .map(Member::getContact)
                 .toList();
         prober.probePeers(QueryClass.SUSPECT, contacts, contacts.size(), result -> {
@@ -508,22 +514,25 @@ public final class RosterMaintainer {
                 getCommonTable());
         partitionRecovery.addLostMembers(lostMembers);
         removeMembers(lostMembers);
-        RemovalSchedule.of(local.getTable())
-                .findCountedPreparationMillis(slotMillis)
-                .ifPresent(preparationMillis -> removalAgreement.proposeRemovals(
-                        guard.isOpen()
-                                ? retainMinimumTable(departures.getDueMembers(
-                                        preparationMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
-                                : List.of()));
+        removalAgreement.handleSlot(slotMillis, this::findRemovableMembers);
         preparedRemovals.deleteCompletedRemovals(guard.isOpen() && !guard.isHeld());
         if (isDetectionComplete() && contact.reachesTwoThirdsOfRemainingVoters()) {
             removalAgreement.withdrawExpiredRemovals(!guard.isHeld());
         }
     }
 
+    private List<Member> findRemovableMembers(long dueSlotMillis) {
+        return guard.isOpen()
+                ? retainMinimumTable(
+                        departures.getDueMembers(dueSlotMillis, guard.getOpenSinceMillis(), guard.getHeldMillis()))
+                : List.of();
+    }
+
     /** Any number of members may opt out. Some then stay listed, the same ones on every floodfill, so that volunteers can still join. */
     private List<Member> retainMinimumTable(List<Member> dueMembers) {
-        if (dueMembers.isEmpty() || (!enrollment.isOptedOut() && departures.countOptedOutMembers() == 0)) {
+        if (dueMembers.isEmpty()
+                || (!enrollment.isOptedOut() && departures.countOptedOutMembers() == 0)
+                || local.getTable().size() - departures.countSuspectedMembers() > QuorumPolicy.MIN_REPLICA_COUNT) {
             return dueMembers;
         }
         List<Long> positions = local.getTable().getFloodfills().stream()

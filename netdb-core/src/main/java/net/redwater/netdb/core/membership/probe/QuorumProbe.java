@@ -4,8 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -47,9 +50,17 @@ public final class QuorumProbe {
     private static final long RETRY_DELAY_MILLIS = 500;
     private static final int MAX_RETRY_COUNT = 5;
 
+    private static final long REPEAT_DELAY_MILLIS = 3000;
+
+    /** A member that has disagreed more often is probably not just late, so the sample grows if that can still prove the quorum. */
+    private static final int MAX_AWAITED_REPEAT_COUNT = 2;
+
+    /** A count that starts too early finds that out after so many queries. They are enough to use the whole budget. */
+    private static final int MAX_REPEATING_PENDING_COUNT = 16;
+
     /** What a count spends on members that do not agree. */
     public enum Effort {
-        /** It asks each member once, and fails unless nearly all agree. */
+        /** It fails unless nearly all agree. */
         BOUNDED,
         /** It asks members until the result is proved, and again after {@code BUSY}, which is neither silence nor an answer (O4). */
         EXHAUSTIVE,
@@ -83,6 +94,9 @@ public final class QuorumProbe {
         }
     }
 
+    /** A member that has replied, and agrees only to the {@code agreed} questions so far. */
+    private record Disagreement(BitSet agreed, int repeatCount) {}
+
     private final MembershipContext context;
 
     /** The sets of voters that are yet to be counted. */
@@ -98,7 +112,7 @@ public final class QuorumProbe {
     /** The requests and retry timers, so that those which still wait for the budget end with the count. */
     private final List<Cancellable> pendingWork = new ArrayList<>();
 
-    /** The members that can agree, in random order. The first {@code askedCount} are the sample. */
+    /** The members that can agree. The first {@code askedCount} are the random sample. */
     private List<Floodfill> population = List.of();
 
     private LongPredicate isSilent = position -> false;
@@ -112,7 +126,22 @@ public final class QuorumProbe {
     /** The failures that leave no proof within {@code maxSampleSize}. */
     private int fatalFailureCount;
 
+    /** The failures that leave no proof within a {@link Effort#BOUNDED} sample. */
+    private int boundedFailureCount;
+
     private int askedCount;
+
+    /** The agreements and the failures among {@code askedCount} members that prove the quorum, and its absence. */
+    private int minAgreementCount;
+
+    private int minFailureCount;
+
+    /** Until this monotonic time, members that disagree are asked again. */
+    private long repeatEndMillis;
+
+    private long repeatMillis;
+
+    private final Map<Contact, Disagreement> disagreements = new HashMap<>();
 
     /** The members whose replies are expected. */
     private final Set<Contact> expectedMembers = new HashSet<>();
@@ -214,6 +243,15 @@ public final class QuorumProbe {
         return this;
     }
 
+    /**
+     * Asks members that disagree again for {@code durationMillis}, or until shortly after the first proof. Each replaces about ten queries
+     * that a larger sample would need, and the members that will agree do not depend on the sample.
+     */
+    public QuorumProbe setRepeatMillis(long durationMillis) {
+        repeatMillis = durationMillis;
+        return this;
+    }
+
     /** Makes the questions fail that are undecided at the monotonic time {@code newDeadlineMillis}. */
     public QuorumProbe setDeadline(long newDeadlineMillis) {
         deadlineMillis = newDeadlineMillis;
@@ -226,26 +264,41 @@ public final class QuorumProbe {
         List<Floodfill> members = table.getFloodfills().stream()
                 .filter(member -> !isSilent.test(member.getPosition()))
                 .toList();
-        maxSampleSize = effort == Effort.BOUNDED
-                ? Math.min(
-                        members.size(),
-                        BOUNDED_SAMPLE_FACTOR * SampleProof.findMinSampleSize(members.size(), quorumSize))
-                : members.size();
-        population = context.drawSample(members, members.size());
+        int boundedSampleSize = Math.min(
+                members.size(), BOUNDED_SAMPLE_FACTOR * SampleProof.findMinSampleSize(members.size(), quorumSize));
+        maxSampleSize = effort == Effort.BOUNDED ? boundedSampleSize : members.size();
+        population = new ArrayList<>(members);
+        repeatEndMillis = context.getMonotonicMillis() + repeatMillis;
+        minAgreementCount = 0;
+        minFailureCount = 0;
+        boundedFailureCount = computeFatalFailureCount(boundedSampleSize);
         limitSample(maxSampleSize);
+        updateThresholds();
         advanceCount();
     }
 
     private void limitSample(int sampleSize) {
         maxSampleSize = Math.min(maxSampleSize, sampleSize);
-        fatalFailureCount =
-                maxSampleSize + 1 - SampleProof.findMinAgreementCount(population.size(), quorumSize, maxSampleSize);
+        fatalFailureCount = computeFatalFailureCount(maxSampleSize);
+    }
+
+    private int computeFatalFailureCount(int sampleSize) {
+        return sampleSize + 1 - SampleProof.findMinAgreementCount(population.size(), quorumSize, sampleSize);
+    }
+
+    private void updateThresholds() {
+        int size = population.size();
+        minAgreementCount = SampleProof.findMinAgreementCount(size, quorumSize, askedCount, minAgreementCount);
+        minFailureCount = SampleProof.findMinAgreementCount(size, size - quorumSize + 1, askedCount, minFailureCount);
     }
 
     private void advanceCount() {
         while (true) {
             updateVerdicts();
             List<Verdict> current = Arrays.asList(verdicts);
+            if (current.contains(Verdict.REACHED)) {
+                repeatEndMillis = Math.min(repeatEndMillis, context.getMonotonicMillis());
+            }
             if (effort == Effort.BOUNDED_AFTER_A_PROOF && current.contains(Verdict.REACHED)) {
                 effort = Effort.BOUNDED;
                 limitSample(askedCount + askedCount / 2);
@@ -262,34 +315,47 @@ public final class QuorumProbe {
                 }
                 return;
             }
-            if (expectedMembers.size() == MAX_PENDING_COUNT || !(needsSample || askedCount < MIN_SAMPLE_SIZE)) {
+            if (expectedMembers.size() >= (repeatMillis == 0 ? MAX_PENDING_COUNT : MAX_REPEATING_PENDING_COUNT)
+                    || !(needsSample || askedCount < MIN_SAMPLE_SIZE)) {
                 return;
             }
+            Collections.swap(
+                    population, askedCount, context.environment().random().nextInt(askedCount, population.size()));
             askMember(population.get(askedCount++).contact());
+            updateThresholds();
         }
     }
 
     /** Replies arrive before timeouts, so a pending query counts against each proof. */
     private void updateVerdicts() {
-        int size = population.size();
-        int minAgreementCount = SampleProof.findMinAgreementCount(size, quorumSize, askedCount);
-        int minFailureCount =
-                Math.min(fatalFailureCount, SampleProof.findMinAgreementCount(size, size - quorumSize + 1, askedCount));
         boolean expired = context.getMonotonicMillis() >= deadlineMillis;
         for (int index = 0; index < verdicts.length; index++) {
             if (verdicts[index] == Verdict.REACHED || verdicts[index] == Verdict.FAILED) {
                 continue;
             }
-            if (expired || failureCounts[index] >= minFailureCount) {
+            if (expired || failureCounts[index] >= Math.min(fatalFailureCount, minFailureCount)) {
                 verdicts[index] = Verdict.FAILED;
             } else if (agreementCounts[index] >= minAgreementCount) {
                 verdicts[index] = Verdict.REACHED;
             } else {
-                verdicts[index] = agreementCounts[index] + expectedMembers.size() >= minAgreementCount
-                        ? Verdict.NEEDS_REPLIES
-                        : Verdict.NEEDS_SAMPLE;
+                verdicts[index] = needsSample(index) ? Verdict.NEEDS_SAMPLE : Verdict.NEEDS_REPLIES;
             }
         }
+    }
+
+    private boolean needsSample(int index) {
+        int disagreementCount = 0;
+        int expectedCount = agreementCounts[index] + expectedMembers.size();
+        if (!disagreements.isEmpty()) {
+            for (Disagreement disagreement : disagreements.values()) {
+                if (!disagreement.agreed().get(index)) {
+                    disagreementCount++;
+                    expectedCount += disagreement.repeatCount() < MAX_AWAITED_REPEAT_COUNT ? 1 : 0;
+                }
+            }
+        }
+        return expectedCount < minAgreementCount
+                && (disagreementCount == 0 || failureCounts[index] + disagreementCount < boundedFailureCount);
     }
 
     private void finishCount() {
@@ -305,6 +371,7 @@ public final class QuorumProbe {
         pendingWork.clear();
         expectedMembers.clear();
         deferredRetries.clear();
+        disagreements.clear();
         askedCount = 0;
         Arrays.fill(agreementCounts, 0);
         Arrays.fill(failureCounts, 0);
@@ -353,23 +420,44 @@ public final class QuorumProbe {
                 (response, sendMillis) -> handleResponse(response, member, counted, retryCount)));
     }
 
+    private static void incrementCounts(int[] counts, BitSet indexes) {
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            counts[index]++;
+        }
+    }
+
+    private boolean lacksOpenQuestion(BitSet agreed) {
+        for (int index = agreed.nextClearBit(0); index < verdicts.length; index = agreed.nextClearBit(index + 1)) {
+            if (verdicts[index] != Verdict.REACHED && verdicts[index] != Verdict.FAILED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void handleResponse(Response response, Contact member, BitSet counted, int retryCount) {
         for (Response.Reply reply : response.replies()) {
             BitSet agreements = questions.decoder().apply(reply.payload()).get(0, questions.count());
             agreements.andNot(counted);
-            agreements.stream().forEach(index -> agreementCounts[index]++);
+            incrementCounts(agreementCounts, agreements);
             counted.or(agreements);
         }
         expectedMembers.remove(member);
         boolean mayAgreeLater = response.relayBusy()
                 || !response.refusals().isEmpty()
                 || (effort == Effort.REPEATING && !response.replies().isEmpty());
-        if (mayAgreeLater && retryCount > 0 && counted.cardinality() < questions.count()) {
+        Disagreement previous = disagreements.remove(member);
+        if (!response.replies().isEmpty()
+                && context.getMonotonicMillis() < repeatEndMillis
+                && lacksOpenQuestion(counted)) {
+            disagreements.put(member, new Disagreement(counted, previous == null ? 0 : previous.repeatCount() + 1));
+            pendingWork.add(context.schedule(REPEAT_DELAY_MILLIS, () -> sendRequest(member, counted, retryCount)));
+        } else if (mayAgreeLater && retryCount > 0 && counted.cardinality() < questions.count()) {
             deferredRetries.add(() -> sendRequest(member, counted, retryCount - 1));
         } else {
 
             counted.flip(0, questions.count());
-            counted.stream().forEach(index -> failureCounts[index]++);
+            incrementCounts(failureCounts, counted);
         }
         advanceCount();
     }

@@ -11,6 +11,8 @@ public final class SampleProof {
 
     private static final int MIN_STIRLING_ARGUMENT = 16;
 
+    private static final double STIRLING_CONSTANT = StrictMath.log(2 * Math.PI) / 2;
+
     private SampleProof() {}
 
     /**
@@ -24,6 +26,11 @@ public final class SampleProof {
         }
         int agreeingCount = quorumSize - 1;
         if ((long) agreementCount * populationSize <= (long) sampleSize * agreeingCount) {
+            return false;
+        }
+        // The first draws alone may agree. This bound spares most calls the logarithms, and its margin covers rounding.
+        double minShare = (double) (agreeingCount - agreementCount + 1) / populationSize;
+        if (Math.pow(minShare, agreementCount) > 2 * MAX_ERROR_PROBABILITY) {
             return false;
         }
         // The upper tail of the hypergeometric distribution, if the population has one agreement too few.
@@ -47,6 +54,15 @@ public final class SampleProof {
     /** Returns the fewest agreements among {@code sampleSize} that {@link #provesQuorum prove the quorum}, or {@code sampleSize + 1}. */
     static int findMinAgreementCount(int populationSize, int quorumSize, int sampleSize) {
         return findFirst(sampleSize, count -> provesQuorum(populationSize, quorumSize, sampleSize, count));
+    }
+
+    /** Like the other overload, in constant time if {@code lowerBound} is its result for a sample of one less. */
+    static int findMinAgreementCount(int populationSize, int quorumSize, int sampleSize, int lowerBound) {
+        int count = lowerBound;
+        while (count <= sampleSize && !provesQuorum(populationSize, quorumSize, sampleSize, count)) {
+            count++;
+        }
+        return count;
     }
 
     /** Returns the smallest sample that proves the quorum if all of it agrees, or {@code populationSize + 1}. */
@@ -81,7 +97,7 @@ public final class SampleProof {
     /** Stirling's series is off by less than a millionth from 16 on. */
     private static double computeLogFactorial(int value) {
         if (value >= MIN_STIRLING_ARGUMENT) {
-            return (value + 0.5) * StrictMath.log(value) - value + StrictMath.log(2 * Math.PI) / 2 + 1 / (12.0 * value);
+            return (value + 0.5) * StrictMath.log(value) - value + STIRLING_CONSTANT + 1 / (12.0 * value);
         }
         double product = 1;
         for (int factor = 2; factor <= value; factor++) {

@@ -103,14 +103,16 @@ public final class Electorate {
         return getVoterTables(table).get(0);
     }
 
-    /** Returns the sets of voters that {@code table} has after the removal of the members at {@code removedPositions}. */
+    /** Returns the sets of voters that {@code table} has after the removal of its members at {@code removedPositions}. */
     public List<VoterSet> getRemainingVoters(FloodfillTable table, Set<Long> removedPositions) {
         List<VoterSet> sets = getVoterTables(table).stream()
                 .map(voters -> new VoterSet(
                         voters,
-                        removedPositions.stream()
-                                .filter(position -> voters.findFloodfill(position) != null)
-                                .collect(Collectors.toSet())))
+                        voters.equals(table)
+                                ? removedPositions
+                                : removedPositions.stream()
+                                        .filter(position -> voters.findFloodfill(position) != null)
+                                        .collect(Collectors.toSet())))
                 .toList();
         if (sets.get(0).size() >= MIN_VOTER_COUNT || sets.get(0).table().size() == table.size()) {
             return sets;

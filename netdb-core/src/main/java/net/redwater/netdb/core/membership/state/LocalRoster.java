@@ -107,11 +107,13 @@ public final class LocalRoster {
     /** {@code restarted} is true for a floodfill that has run before, and has stored no roster only if none has changed. */
     public void load(boolean restarted) {
         if (restarted) {
-            recordInterruption();
             origin = origin == Origin.FOUNDERS ? Origin.DISK : origin;
         }
         store.load(MembershipStore.RowKind.ROSTER, bytes -> context.cache().decodeRoster(context.getCrypto(), bytes))
                 .forEach(roster -> initializeRoster(roster, Origin.DISK));
+        if (restarted) {
+            recordInterruption();
+        }
         if (origin == Origin.DISK && hasLostMembers()) {
             boolean hadLaterMembers = context.hasLaterMembers(getRoster());
             initializeRoster(removeLostMembers(getRoster()), Origin.DISK);
@@ -274,10 +276,11 @@ public final class LocalRoster {
 
     /**
      * Notes that others may be finding this floodfill silent. They probe a suspect only now and then, so a later silence may
-     * remove it sooner than the removal delay, and the polls of that delay extend no lease.
+     * remove it sooner than the removal delay, and its polls extend no lease meanwhile.
      */
     public void recordInterruption() {
-        suspectUntilMillis = context.getMonotonicMillis() + SlotSchedule.REMOVAL_DELAY_MILLIS;
+        suspectUntilMillis = context.getMonotonicMillis()
+                + RemovalSchedule.getSuspicionMillis(getTable().size());
     }
 
     /** Notes that this router has run before, so that it may have been silent for any time. */

@@ -4,10 +4,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.collection.SortedIndex;
 import net.redwater.netdb.core.membership.roster.Member;
+import net.redwater.netdb.core.membership.roster.Roster;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * any time, so each stays stored until the outcome is known.
  */
 public final class PreparedRemovals {
+    private static final SortedIndex<PreparedRemoval> NO_REMOVALS =
+            SortedIndex.createEmpty(removal -> removal.position, removal -> 0);
+
     private enum State {
         PREPARED,
         /** Prepared only after the loss timeout, so the lost members have had no confirmation of it. */
@@ -35,6 +42,7 @@ public final class PreparedRemovals {
 
     private static final class PreparedRemoval {
         final Member member;
+        final long position;
         final State state;
         /** The latest slot in which the member was due, on the monotonic clock. */
         long dueMillis;
@@ -45,6 +53,7 @@ public final class PreparedRemovals {
 
         PreparedRemoval(Member member, State state, long nowMillis) {
             this.member = member;
+            position = member.getPosition();
             this.state = state;
             dueMillis = nowMillis;
             unsettledMillis = nowMillis;
@@ -55,6 +64,11 @@ public final class PreparedRemovals {
     private final LocalRoster local;
     private final MembershipStore store;
     private final Map<Long, PreparedRemoval> removalsByPosition = new LinkedHashMap<>();
+
+    /** Those of the removals whose entries {@code indexedRoster} lists. Each count asks for hundreds, and each tick for all. */
+    private SortedIndex<PreparedRemoval> listedRemovals = NO_REMOVALS;
+
+    private @Nullable Roster indexedRoster;
 
     public PreparedRemovals(MembershipContext context, LocalRoster local, MembershipStore store) {
         this.context = context;
@@ -101,25 +115,25 @@ public final class PreparedRemovals {
 
     /** Returns whether a peer may count this floodfill toward the removal of the member at {@code position}. */
     public boolean isConfirmed(long position) {
-        PreparedRemoval removal = removalsByPosition.get(position);
-        return local.getRoster().findMember(position) == null
-                ? local.isRecentlyConfirmed()
-                : removal != null
-                        && isPending(position)
+        PreparedRemoval removal = findListedRemoval(position);
+        return removal == null
+                ? local.getRoster().findMember(position) == null && local.isRecentlyConfirmed()
+                : removal.state != State.WITHDRAWN
                         && removal.durable
                         && context.getMonotonicMillis() - removal.dueMillis < SlotSchedule.SLOT_MILLIS;
     }
 
     /** Returns the positions of the members of {@code table} whose removal is pending. */
     public Set<Long> findPendingPositions(FloodfillTable table) {
-        return removalsByPosition.keySet().stream()
-                .filter(position -> isPending(position) && table.findFloodfill(position) != null)
+        return getListedRemovals().stream()
+                .filter(removal -> removal.state != State.WITHDRAWN && table.findFloodfill(removal.position) != null)
+                .map(removal -> removal.position)
                 .collect(Collectors.toSet());
     }
 
     /** Returns {@code table} without the members whose removal is pending. */
     public FloodfillTable getRemainingTable(FloodfillTable table) {
-        return excludeMembers(table, this::isPending);
+        return excludeMembers(table, removal -> removal.state != State.WITHDRAWN);
     }
 
     /**
@@ -127,19 +141,20 @@ public final class PreparedRemovals {
      * withdrawn here. It lacks those of the members concerned that {@code isServing} or {@code isOptedOut} accepts.
      */
     public FloodfillTable getReducedTable(FloodfillTable table, LongPredicate isServing, LongPredicate isOptedOut) {
-        return excludeMembers(table, position -> {
-            PreparedRemoval removal = findListedRemoval(position);
-            // An opted-out floodfill prepares its own removal long before the others do.
-            return removal != null
-                    && position != context.getOwnPosition()
-                    && (isServing.test(position)
-                            || (removal.state != State.PREPARED_AFTER_LOSS && isOptedOut.test(position)));
-        });
+        // An opted-out floodfill prepares its own removal long before the others do.
+        return excludeMembers(
+                table,
+                removal -> removal.position != context.getOwnPosition()
+                        && (isServing.test(removal.position)
+                                || (removal.state != State.PREPARED_AFTER_LOSS && isOptedOut.test(removal.position))));
     }
 
     /** Returns the positions of the pending removals whose confirmations have all expired. */
     public List<Long> findExpiredPositions() {
-        return removalsByPosition.keySet().stream().filter(this::isExpired).toList();
+        return getListedRemovals().stream()
+                .map(removal -> removal.position)
+                .filter(this::isExpired)
+                .toList();
     }
 
     /** Withdraws the removal at {@code position}, unless it has been prepared again. */
@@ -159,6 +174,7 @@ public final class PreparedRemovals {
             } else if (nowMillis - removal.unsettledMillis > SlotSchedule.MAX_READ_LAG_MILLIS) {
                 removalsByPosition.remove(removal.member.getPosition());
                 deleteRow(removal);
+                removeFromIndex(removal.position);
             }
         }
     }
@@ -188,6 +204,10 @@ public final class PreparedRemovals {
 
     private void putRemoval(PreparedRemoval removal) {
         PreparedRemoval previous = removalsByPosition.put(removal.member.getPosition(), removal);
+        removeFromIndex(removal.position);
+        if (isListed(removal)) {
+            listedRemovals = listedRemovals.applyChanges(List.of(), List.of(removal));
+        }
         if (previous != null && previous.state.getRowKind() != removal.state.getRowKind()) {
             deleteRow(previous);
         }
@@ -203,17 +223,40 @@ public final class PreparedRemovals {
 
     /** Returns the removal at {@code position}, if the roster still lists its entry. */
     private @Nullable PreparedRemoval findListedRemoval(long position) {
-        PreparedRemoval removal = removalsByPosition.get(position);
-        return removal != null && removal.member.hasSameTimes(local.getRoster().findMember(position)) ? removal : null;
+        return getListedRemovals().find(position);
     }
 
-    /** Returns {@code table} itself if {@code isExcluded} accepts no position of a stored removal. */
-    private FloodfillTable excludeMembers(FloodfillTable table, LongPredicate isExcluded) {
-        return removalsByPosition.keySet().stream().noneMatch(isExcluded::test)
-                ? table
-                : FloodfillTable.of(table.getFloodfills().stream()
-                        .filter(floodfill -> !isExcluded.test(floodfill.getPosition()))
-                        .toList());
+    private SortedIndex<PreparedRemoval> getListedRemovals() {
+        Roster roster = local.getRoster();
+        if (!roster.equals(indexedRoster)) {
+            indexedRoster = roster;
+            listedRemovals = NO_REMOVALS.applyChanges(
+                    List.of(),
+                    removalsByPosition.values().stream().filter(this::isListed).toList());
+        }
+        return listedRemovals;
+    }
+
+    private void removeFromIndex(long position) {
+        PreparedRemoval removal = findListedRemoval(position);
+        if (removal != null) {
+            listedRemovals = listedRemovals.applyChanges(List.of(removal), List.of());
+        }
+    }
+
+    private boolean isListed(PreparedRemoval removal) {
+        return removal.member.hasSameTimes(local.getRoster().findMember(removal.position));
+    }
+
+    /** Returns {@code table} itself if {@code isExcluded} accepts no listed removal. */
+    private FloodfillTable excludeMembers(FloodfillTable table, Predicate<PreparedRemoval> isExcluded) {
+        return table.applyChanges(
+                getListedRemovals().stream()
+                        .filter(isExcluded)
+                        .map(removal -> table.findFloodfill(removal.position))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                List.of());
     }
 
     /** Confirmations are given for a slot after the member was due, and each binds for the count in which a peer uses it. */

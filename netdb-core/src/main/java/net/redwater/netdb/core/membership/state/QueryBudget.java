@@ -221,7 +221,10 @@ public final class QueryBudget implements Channel {
             case SUSPECT, FINAL_PROBE, RECHECK -> mode.get() == Mode.SMALL_TABLE && selectQueue(false) == null;
             default -> selectQueue(false) == null;
         };
-        return allowed && recentQueries.addWithinCapacity(queryCount, queue.getCapacity(), getRunningMillis());
+        // Waiting requests keep the bucket full up to their capacity.
+        int capacity =
+                queue.getCapacity() + (queue.queryClass == QueryClass.REMOVAL_COUNT ? POLL_RESERVE_COUNT / 4 : 0);
+        return allowed && recentQueries.addWithinCapacity(queryCount, capacity, getRunningMillis());
     }
 
     /** Omits suspends, for which a step of the system clock can pass. */

@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.membership.state;
 
-import java.util.OptionalLong;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.routing.FloodfillTable;
 
@@ -10,24 +9,30 @@ import net.redwater.netdb.core.routing.FloodfillTable;
  */
 public enum RemovalSchedule {
     /** The budget covers a probe of every member in each slot, so removals are prepared and counted in the same one. */
-    SMALL(100, 1, 0),
-    MEDIUM(300, 1, 1),
+    SMALL(100, 1, 3),
+    MEDIUM(300, 1, 2),
     LARGE(Integer.MAX_VALUE, 3, 2);
+
+    /** A report can bring a removal forward, so that floodfills agree on its slot, but never below this much silence. */
+    public static final long MIN_SILENCE_MILLIS = 30_000;
 
     /** How long before a removal its floodfill's latest unanswered probe was sent at most. A returned member's polls rely on it (R8). */
     public static final long MAX_EVIDENCE_AGE_MILLIS = 45_000;
+
+    /** The removals of one member in this many do not wait for the next round. */
+    private static final int EARLY_ROUND_DIVISOR = 200;
 
     private static final long COUNT_MILLIS_PER_MEMBER = 100;
     private static final long MAX_COUNT_MILLIS = 120_000;
 
     private final int maxTableSize;
     private final long roundMillis;
-    private final long countDelayMillis;
+    private final int minFailureCount;
 
-    RemovalSchedule(int maxTableSize, int roundSlotCount, int countDelaySlotCount) {
+    RemovalSchedule(int maxTableSize, int roundSlotCount, int minFailureCount) {
         this.maxTableSize = maxTableSize;
         roundMillis = roundSlotCount * SlotSchedule.SLOT_MILLIS;
-        countDelayMillis = countDelaySlotCount * SlotSchedule.SLOT_MILLIS;
+        this.minFailureCount = minFailureCount;
     }
 
     public static RemovalSchedule of(FloodfillTable table) {
@@ -44,16 +49,33 @@ public enum RemovalSchedule {
         return getCountTimeoutMillis(2 * tableSize);
     }
 
-    /** Returns the slot from which the removal is prepared whose gossiped time is {@code removalMillis}. */
-    public long getPreparationMillis(long removalMillis) {
-        return removalMillis + Math.floorMod(-removalMillis, roundMillis);
+    /** Returns the longest time between two failed probes that show one silence. The budget allows a probe of every member in it. */
+    public static long getMaxProbeGapMillis(int tableSize) {
+        return SlotSchedule.REMOVAL_DELAY_MILLIS
+                + (tableSize <= SMALL.maxTableSize ? 0 : (long) (tableSize / QueryBudget.QUERIES_PER_MILLISECOND));
     }
 
-    /** Returns the latest preparation slot whose removals are counted in the slot at {@code slotMillis}, if counts start in it. */
-    public OptionalLong findCountedPreparationMillis(long slotMillis) {
-        long preparationMillis = slotMillis - countDelayMillis;
-        return Math.floorMod(preparationMillis, roundMillis) == 0
-                ? OptionalLong.of(preparationMillis)
-                : OptionalLong.empty();
+    /** Returns whether a probe that fails {@code gapMillis} after the previous one continues that one's silence. */
+    public static boolean continuesSilence(long gapMillis, int tableSize) {
+        return gapMillis <= getMaxProbeGapMillis(tableSize);
+    }
+
+    /** Returns for how long after an interruption others may join it with the next one. Their table may be twice as large. */
+    public static long getSuspicionMillis(int tableSize) {
+        return getMaxProbeGapMillis(2 * tableSize);
+    }
+
+    /** Returns whether so many of a table are due that their counts start before the next {@link #isRoundStart round}. */
+    public static boolean startsEarlyRound(int dueCount, int tableSize) {
+        return dueCount * EARLY_ROUND_DIVISOR >= tableSize;
+    }
+
+    /** Returns how many of its own probes a member must fail before a floodfill prepares its removal. */
+    public int getMinFailureCount() {
+        return minFailureCount;
+    }
+
+    public boolean isRoundStart(long slotMillis) {
+        return Math.floorMod(slotMillis, roundMillis) == 0;
     }
 }
