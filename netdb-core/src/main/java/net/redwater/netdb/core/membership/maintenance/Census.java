@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.membership.probe.Prober;
 import net.redwater.netdb.core.membership.probe.SampleProof;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
@@ -106,10 +107,18 @@ final class Census {
         FloodfillTable voters = context.electorate().getAllVoters(local.getTable());
         boolean omitsSuspects = population == Population.UNSUSPECTED;
         int populationSize = countPopulation(new Electorate.VoterSet(voters, Set.of()), population);
+        // A proof near its threshold needs most of the population, and a repeated draw adds nothing to it.
+        Set<Long> drawnPositions = count == 1
+                ? Set.of()
+                : draws.stream()
+                        .filter(draw -> nowMillis - draw.drawMillis < SlotSchedule.SLOT_MILLIS)
+                        .map(draw -> draw.position)
+                        .collect(Collectors.toSet());
         for (Contact peer : table.drawContacts(
                 context.environment().random(),
                 count,
                 member -> member.getPosition() != context.getOwnPosition()
+                        && !drawnPositions.contains(member.getPosition())
                         && !(omitsSuspects && departures.isSuspected(member.getPosition())))) {
             Draw draw = new Draw(peer.getPosition(), nowMillis, populationSize, population);
             if (voters.contains(peer.routerKey())) {
