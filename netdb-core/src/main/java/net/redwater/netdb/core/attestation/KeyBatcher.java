@@ -165,7 +165,7 @@ final class KeyBatcher {
                         batch.size() >= BatchBackoff.QUERIES_PER_BATCH,
                         attestations -> {
                             if (awaitsClosestGroup) {
-                                recordSigners(groups, attestations.keySet());
+                                closestGroup.recordBatch(groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis());
                             }
                             backoff.recordResult(
                                     Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
@@ -184,7 +184,7 @@ final class KeyBatcher {
                             groups,
                             tree.getRoot(),
                             false,
-                            attestations -> recordSigners(groups, attestations.keySet()))
+                            attestations -> closestGroup.recordProbe(groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis()))
                     .start(
                             List.of(QuorumPolicy.getGroupReadQuorum(groups.closest())),
                             groups.closest(),
@@ -193,9 +193,8 @@ final class KeyBatcher {
     }
 
     /** Blaming an overloaded closest group would add probes to its load, and make each client fetch two answers. */
-    private void recordSigners(ReplicaGroups groups, Set<Contact> signers) {
-        closestGroup.recordResult(
-                groups, key.schedule.findResponsiveReplicas(groups, signers), context.getMonotonicMillis());
+    private Set<Contact> findResponsiveReplicas(ReplicaGroups groups, Map<Contact, Attestation> attestations) {
+        return key.schedule.findResponsiveReplicas(groups, attestations.keySet());
     }
 
     private void answerBatch(

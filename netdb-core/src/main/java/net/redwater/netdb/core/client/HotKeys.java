@@ -31,6 +31,9 @@ final class HotKeys {
 
     private static final long FALLBACK_INTERVAL_MILLIS = 30_000;
 
+    /** Sybils that own the closest group give some batches their quorum, and the next lookup would then need a second attempt. */
+    private static final int TWO_ANSWER_LOOKUP_COUNT = 3;
+
     private static final int MAX_ROUTE_COUNT = PoolKind.CLIENT.getMaxTunnelCount();
 
     /**
@@ -62,7 +65,8 @@ final class HotKeys {
         Referral referral = Referral.NONE;
         long expiryMillis;
         int listedProxyCount;
-        int answerCount = 1;
+        /** How many further lookups ask for two answers, even if one suffices. */
+        int twoAnswerLookupCount;
         long nextFallbackMillis = Long.MIN_VALUE;
     }
 
@@ -85,10 +89,10 @@ final class HotKeys {
         return entry == null ? Route.NONE : entry.routes.getOrDefault(tunnel.getRelayKeys(), Route.NONE);
     }
 
-    /** Returns how many proxies' answers the last lookup of {@code key} needed. */
+    /** Returns how many proxies' answers the recent lookups of {@code key} needed. */
     int getAnswerCount(RecordKey key) {
         Entry entry = findEntry(key);
-        return entry == null ? 1 : entry.answerCount;
+        return entry == null || entry.twoAnswerLookupCount == 0 ? 1 : 2;
     }
 
     /** Records what the replicas have stated, so no proxy can keep a client. A key that is cold overrules the list of hot keys. */
@@ -131,7 +135,7 @@ final class HotKeys {
         Entry entry = findEntry(key);
         if (entry != null) {
             entry.routes.put(tunnel.getRelayKeys(), route);
-            entry.answerCount = route.proxies().size();
+            entry.twoAnswerLookupCount = route.proxies().size() > 1 ? TWO_ANSWER_LOOKUP_COUNT : Math.max(0, entry.twoAnswerLookupCount - 1);
             entry.nextFallbackMillis = Long.MIN_VALUE;
         }
     }
