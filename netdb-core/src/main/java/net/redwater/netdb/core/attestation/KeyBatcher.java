@@ -165,7 +165,10 @@ final class KeyBatcher {
                         batch.size() >= BatchBackoff.QUERIES_PER_BATCH,
                         attestations -> {
                             if (awaitsClosestGroup) {
-                                closestGroup.recordBatch(groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis());
+                                closestGroup.recordBatch(
+                                        groups,
+                                        findResponsiveReplicas(groups, attestations),
+                                        context.getMonotonicMillis());
                             }
                             backoff.recordResult(
                                     Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
@@ -184,7 +187,8 @@ final class KeyBatcher {
                             groups,
                             tree.getRoot(),
                             false,
-                            attestations -> closestGroup.recordProbe(groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis()))
+                            attestations -> closestGroup.recordProbe(
+                                    groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis()))
                     .start(
                             List.of(QuorumPolicy.getGroupReadQuorum(groups.closest())),
                             groups.closest(),

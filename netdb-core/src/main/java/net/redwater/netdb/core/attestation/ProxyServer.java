@@ -31,9 +31,8 @@ public final class ProxyServer implements RequestHandler {
             RecordKey routerKey,
             Channel directChannel,
             KeyCapacity capacity,
-            CrowdDetector crowdDetector,
             DoubleSupplier uplinkDelayMillis) {
-        this.crowdDetector = crowdDetector;
+        crowdDetector = new CrowdDetector(environment, membership, CrowdDetector.PROXY_QUERY_COUNT);
         ProxyBudget budget = new ProxyBudget(environment.clock(), capacity);
         context = new ProxyContext(
                 environment,

@@ -1,8 +1,10 @@
 package net.redwater.netdb.core.client;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
@@ -62,11 +64,15 @@ final class HotKeys {
         /** By the relays of the tunnel, so that a closed tunnel is not retained. */
         final Map<List<RecordKey>, Route> routes = new BoundedMap<>(MAX_ROUTE_COUNT);
 
+        /** The tunnels whose last relay has responded without a valid answer. */
+        final Set<List<RecordKey>> failedTunnels = Collections.newSetFromMap(new BoundedMap<>(MAX_ROUTE_COUNT));
+
         Referral referral = Referral.NONE;
         long expiryMillis;
         int listedProxyCount;
         /** How many further lookups ask for two answers, even if one suffices. */
         int twoAnswerLookupCount;
+
         long nextFallbackMillis = Long.MIN_VALUE;
     }
 
@@ -135,7 +141,8 @@ final class HotKeys {
         Entry entry = findEntry(key);
         if (entry != null) {
             entry.routes.put(tunnel.getRelayKeys(), route);
-            entry.twoAnswerLookupCount = route.proxies().size() > 1 ? TWO_ANSWER_LOOKUP_COUNT : Math.max(0, entry.twoAnswerLookupCount - 1);
+            entry.twoAnswerLookupCount =
+                    route.proxies().size() > 1 ? TWO_ANSWER_LOOKUP_COUNT : Math.max(0, entry.twoAnswerLookupCount - 1);
             entry.nextFallbackMillis = Long.MIN_VALUE;
         }
     }
@@ -152,6 +159,19 @@ final class HotKeys {
         }
         entry.nextFallbackMillis = nowMillis + FALLBACK_INTERVAL_MILLIS;
         return true;
+    }
+
+    /** Returns whether the last relay of {@code tunnel} may choose the proxies. It would keep choosing a near one that lies. */
+    boolean mayLastRelayChoose(RecordKey key, Tunnel tunnel) {
+        Entry entry = findEntry(key);
+        return entry == null || !entry.failedTunnels.contains(tunnel.getRelayKeys());
+    }
+
+    void recordFailedResponse(RecordKey key, Tunnel tunnel) {
+        Entry entry = findEntry(key);
+        if (entry != null) {
+            entry.failedTunnels.add(tunnel.getRelayKeys());
+        }
     }
 
     /** Forgets the proxies of {@code route}, unless a concurrent lookup has replaced them. */

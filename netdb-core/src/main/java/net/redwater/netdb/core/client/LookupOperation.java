@@ -104,7 +104,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 new AttemptScheduler.Settings(AttemptQueue.Rank.LOOKUP, Priority.FIRST_ATTEMPT, backoff),
                 ticket);
         Referral referral = getReferral();
-        state = referral.isHot() && 100 * drawTunnelQuantile() < referral.proxiedPercent()
+        // Without the closest group, a direct lookup needs two tunnels in turn, while two proxies answer at once.
+        state = referral.isHot()
+                        && (100 * drawTunnelQuantile() < referral.proxiedPercent()
+                                || context.hotKeys().getAnswerCount(target.getKey()) > 1)
                 ? State.ASKING_PROXIES
                 : State.ASKING_REPLICAS;
     }

@@ -134,6 +134,9 @@ final class ProxiedLookup {
                 }
             }
         }
+        if (attestingProxies.isEmpty()) {
+            context.hotKeys().recordFailedResponse(key, attempt.tunnel());
+        }
     }
 
     /** Returns whether two proxies have delivered attestations, so that no single one has chosen the answers (R6). */
@@ -155,6 +158,16 @@ final class ProxiedLookup {
         batchFailed = false;
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
+        List<Contact> candidates = sentRequests.isEmpty()
+                        && context.hotKeys().mayLastRelayChoose(key, attempt.tunnel())
+                        && !usesAllRanks
+                        && context.lane().hasSlack()
+                ? selector.selectCandidates(attempt, groups.getMembers(), referral.proxyCount())
+                : List.of();
+        if (!candidates.isEmpty()) {
+            return createSelectiveRequest(
+                    attempt, route.withoutProxies(), candidates, referral.proxyCount(), answerCount);
+        }
         // With a redundant proxy, a silent, stalling or distant one causes no delay.
         boolean redundant = (route.proxies().size() < answerCount
                         || attempt.tunnel().getRoundTripQuantiles().min() >= MIN_REDUNDANT_PROXY_QUANTILE)
@@ -182,6 +195,22 @@ final class ProxiedLookup {
         Request.CompletionRule rule = new Request.CompletionRule((1 << targets.size()) - 1, awaitedCount);
         return new Request(
                 targets, List.of(rule), selection.primaries().size(), null, false, Request.MAX_TIMEOUT_MILLIS);
+    }
+
+    /** Lists all {@code candidates} as spares, which leaves the choice among them to the last relay. */
+    private Request createSelectiveRequest(
+            Attempt attempt, HotKeys.Route route, List<Contact> candidates, int proxyCount, int answerCount) {
+        windowMillis = route.windowMillis() > 0 ? route.windowMillis() : assumeWindowMillis(proxyCount);
+        byte[] payload = addQuery(attempt, route, proxyCount, 100 * answerCount / (answerCount + 1));
+        return new Request(
+                candidates.stream()
+                        .map(proxy -> new Request.Target(proxy, payload, true))
+                        .toList(),
+                List.of(new Request.CompletionRule((1 << candidates.size()) - 1, answerCount)),
+                answerCount + 1,
+                null,
+                false,
+                Request.MAX_TIMEOUT_MILLIS);
     }
 
     private static int assumeWindowMillis(int proxyCount) {
@@ -247,10 +276,7 @@ final class ProxiedLookup {
     /** Lets the identity's next lookup of the key start where this one succeeded. */
     private void saveRoute(Attempt attempt, SentRequest sent, List<Contact> proxies) {
         int proxyCount = proxies.equals(sent.route().proxies()) ? sent.route().proxyCount() : sent.proxyCount();
-        context.hotKeys()
-                .putRoute(
-                        key,
-                        attempt.tunnel(),
-                        new HotKeys.Route(proxies, proxyCount, windowMillis, tally.getNewestRecord()));
+        HotKeys.Route route = new HotKeys.Route(proxies, proxyCount, windowMillis, tally.getNewestRecord());
+        context.hotKeys().putRoute(key, attempt.tunnel(), route);
     }
 }

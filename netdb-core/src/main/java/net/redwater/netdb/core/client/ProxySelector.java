@@ -17,7 +17,7 @@ import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 
-/** Chooses the proxies of one lookup's attempts. None is asked twice. */
+/** Chooses the proxies of one lookup's attempts. None that has replied is asked twice. */
 final class ProxySelector {
     /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
     private static final double WIDENING_PER_BUSY = 2;
@@ -27,6 +27,12 @@ final class ProxySelector {
 
     /** In a larger crowd a redundant proxy would take bandwidth and processor time that others need. */
     static final int MAX_SMALL_CROWD_PROXY_COUNT = 64;
+
+    /** Two answers, a redundant proxy and a spare. */
+    private static final int MIN_CANDIDATE_COUNT = 4;
+
+    /** More gain under 10 ms, and load the nearest proxies unevenly. */
+    private static final int MAX_CANDIDATE_COUNT = 5;
 
     /** Known proxies are kept until the proxy count has changed by this factor, so that its noise moves no client. */
     private static final double COUNT_TOLERANCE = 1.5;
@@ -84,6 +90,21 @@ final class ProxySelector {
         selected.addAll(drawProxies(ranking, 1, isEligible));
         return new Selection(
                 selected.subList(0, selectedCount), selected.subList(selectedCount, selected.size()), range);
+    }
+
+    /**
+     * Draws proxies among which the last relay asks those that it knows to be nearest, and one more than it needs. Only those
+     * that reply count as asked.
+     */
+    List<Contact> selectCandidates(Attempt attempt, List<Contact> replicas, int proxyCount) {
+        if (proxyCount < MIN_CANDIDATE_COUNT || !allowsRedundantProxy(proxyCount)) {
+            return List.of();
+        }
+        List<Contact> candidates = drawProxies(
+                ProxyRanking.findProxies(context.membership().getTable(), routingKey, replicas, proxyCount),
+                MAX_CANDIDATE_COUNT,
+                proxy -> isUnasked(attempt, proxy));
+        return candidates.size() < MIN_CANDIDATE_COUNT ? List.of() : candidates;
     }
 
     /**

@@ -193,7 +193,7 @@ public final class FloodfillServer implements RequestHandler {
                 identity.signingKeyPair(),
                 capacity,
                 loadControl::getCongestionMillis);
-        CrowdDetector crowdDetector = new CrowdDetector(environment, membership);
+        CrowdDetector crowdDetector = new CrowdDetector(environment, membership, CrowdDetector.REPLICA_QUERY_COUNT);
         return new Replica(
                 store,
                 state,
@@ -218,7 +218,6 @@ public final class FloodfillServer implements RequestHandler {
                         identity.key(),
                         directChannel,
                         capacity,
-                        crowdDetector,
                         loadControl::getQueueDelayMillis),
                 new StoreHandler(
                         environment, loadControl, admission, placement, store, readinessTracker, flooder, announcer),

@@ -26,20 +26,23 @@ class CrowdDetectorTest {
                     new Floodfill(new Contact(new RecordKey(index, 0, 0, 0), new byte[32], host.getEndpoint()), 0))
             .toList());
     private final Set<RoutingKey> reportedKeys = new HashSet<>();
-    private final CrowdDetector detector = new CrowdDetector(host.getEnvironment(), new ReadyMembership() {
-        @Override
-        public FloodfillTable getTable() {
-            return table;
-        }
+    private final CrowdDetector detector = new CrowdDetector(
+            host.getEnvironment(),
+            new ReadyMembership() {
+                @Override
+                public FloodfillTable getTable() {
+                    return table;
+                }
 
-        @Override
-        public void addListener(Runnable listener) {}
+                @Override
+                public void addListener(Runnable listener) {}
 
-        @Override
-        public void reportCrowd(RoutingKey routingKey) {
-            reportedKeys.add(routingKey);
-        }
-    });
+                @Override
+                public void reportCrowd(RoutingKey routingKey) {
+                    reportedKeys.add(routingKey);
+                }
+            },
+            CrowdDetector.REPLICA_QUERY_COUNT);
 
     @Test
     void coldKeyIsReportedAtIts32ndQueryWithin32Millis() {
@@ -56,6 +59,8 @@ class CrowdDetectorTest {
         assertThat(reportedKeys).isEmpty();
 
         network.getScheduler().advanceTime(2000);
+        detector.recordQuery(new RoutingKey(2, 1));
+        network.getScheduler().advanceTime(2000);
         network.getScheduler().setLagMillis(100);
         recordQueries(32, 3);
         assertThat(reportedKeys).containsExactly(KEY);
@@ -64,11 +69,11 @@ class CrowdDetectorTest {
     @Test
     void steadyQueriesThatAStallReleasesAreNoCrowd() {
         recordQueries(400, 5);
-        network.getScheduler().advanceTime(400);
-        recordQueries(80, 0);
+        network.getScheduler().advanceTime(1500);
+        recordQueries(300, 0);
         assertThat(reportedKeys).isEmpty();
 
-        recordQueries(200, 0);
+        recordQueries(600, 0);
         assertThat(reportedKeys).containsExactly(KEY);
     }
 

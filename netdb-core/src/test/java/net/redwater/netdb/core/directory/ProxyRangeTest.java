@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.attestation.ProxyRanking;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class ProxyRangeTest extends ProxyTestBase {
     }
 
     @Test
-    @FailureRate(runCount = 12, maxFailureCount = 3, failure = "too few replicas answered")
+    @FailureRate(runCount = 12, maxFailureCount = 3, failure = "result before the timeout")
     void lateLookupsFindHonestProxiesBeyondStallingFirstRanks() {
         fixture.publish(1);
         referral = new Referral(4, 100);
@@ -36,8 +38,55 @@ class ProxyRangeTest extends ProxyTestBase {
         overrideHandlers(ranking.subList(0, 40), RequestType.PROXY, request -> request.announceAttachment(2000));
 
         for (int index = 0; index < 5; index++) {
+            OperationResult result = lookup(client);
+            // A timeout is BUSY if the replicas' refusal was the last response.
+            assertThat(result)
+                    .as("result before the timeout")
+                    .isNotInstanceOfAny(OperationResult.Unavailable.class, OperationResult.Busy.class);
+            assertFound(result, 1);
+        }
+    }
+
+    @Test
+    void lastRelayAsksTheNearestOfTheCandidates() {
+        fixture.publish(1);
+        referral = new Referral(4, 100);
+        List<DirectoryFixture.Router> distantProxies = ranking.subList(0, 2);
+        measureProxies(distantProxies);
+        keepKeyHot();
+        List<IncomingRequest> distantQueries = new ArrayList<>();
+        overrideHandlers(distantProxies, RequestType.PROXY, distantQueries::add);
+
+        for (int index = 0; index < 5; index++) {
             assertFound(lookup(client), 1);
         }
+
+        assertThat(distantQueries).isEmpty();
+    }
+
+    @Test
+    void tunnelSettlesOnAnHonestProxyIfTheNearestOnesLie() {
+        fixture.publish(1);
+        referral = new Referral(4, 100);
+        measureProxies(ranking.subList(2, 4));
+        keepKeyHot();
+        List<IncomingRequest> lies = new ArrayList<>();
+        overrideHandlers(ranking.subList(0, 2), RequestType.PROXY, request -> {
+            lies.add(request);
+            request.reply(new byte[0], new byte[1]);
+        });
+        assertFound(lookup(client), 1);
+        assertThat(lies).isNotEmpty();
+        for (int index = 0; index < 30; index++) {
+            assertFound(lookup(client), 1);
+        }
+        lies.clear();
+
+        for (int index = 0; index < 5; index++) {
+            assertFound(lookup(client), 1);
+        }
+
+        assertThat(lies).isEmpty();
     }
 
     @Test
@@ -50,5 +99,17 @@ class ProxyRangeTest extends ProxyTestBase {
         fixture.advanceTime(200);
 
         assertThat(answeredRanks).containsExactly(10, 90, 110);
+    }
+
+    /** Lets the last relay learn that {@code distantProxies} are the slower ones of the first 4. */
+    private void measureProxies(List<DirectoryFixture.Router> distantProxies) {
+        fixture.network.setDelayFunction(datagram -> distantProxies.stream()
+                        .anyMatch(proxy -> proxy.contact.endpoint().equals(datagram.destination()))
+                ? 60
+                : 5);
+        ranking.subList(0, 4)
+                .forEach(proxy ->
+                        fixture.<Response>awaitResult(callback -> sendProxyQuery(proxy, fixture.routingKey, callback)));
+        fixture.advanceTime(10_000);
     }
 }
