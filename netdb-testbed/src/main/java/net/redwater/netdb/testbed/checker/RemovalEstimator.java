@@ -1,9 +1,11 @@
 package net.redwater.netdb.testbed.checker;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.membership.state.Electorate;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.testbed.history.RemovalLog;
@@ -36,8 +38,11 @@ final class RemovalEstimator {
     /** The periods, in order, in which a third of the floodfills are silent, so that removals may be blocked. */
     private final List<Period> massOutages = new ArrayList<>();
 
-    /** The periods, in order, in which half of the floodfills are silent, so that none may be removed (R15). */
+    /** The periods, in order, in which half of the floodfills are silent. */
     private final List<Period> majorityOutages = new ArrayList<>();
+
+    /** Those of them in which half of the oldest floodfills are silent too, so that none may be removed (R15). */
+    private final List<Period> electorateOutages = new ArrayList<>();
 
     /** Those mass outages in which the silent floodfills are half of a group, so that no candidate is listed (R15). */
     private final List<Period> splitOutages = new ArrayList<>();
@@ -151,7 +156,7 @@ final class RemovalEstimator {
     }
 
     private boolean isRemovalForbidden(Period outage) {
-        return Period.merge(majorityOutages).stream()
+        return Period.merge(electorateOutages).stream()
                 .anyMatch(blocked -> blocked.contains(outage.fromMicros())
                         && outage.untilMicros()
                                 <= Math.min(blocked.untilMicros(), blocked.fromMicros() + MIN_BLOCKING_MICROS));
@@ -172,14 +177,14 @@ final class RemovalEstimator {
     /** Requires that all earlier periods are classified, since they decide who has been removed. */
     private void classifyPeriod(Period period) {
         long timeMicros = period.fromMicros();
-        int listedCount = 0;
+        List<RouterTimeline> listedMembers = new ArrayList<>();
         List<RouterTimeline> silentMembers = new ArrayList<>();
         int removableCount = 0;
         for (RouterTimeline floodfill : floodfills) {
             if (floodfill.admission().fromMicros() <= timeMicros
                     && !hasMissedListing(floodfill, timeMicros)
                     && !isCertainlyRemoved(floodfill, timeMicros)) {
-                listedCount++;
+                listedMembers.add(floodfill);
                 if (Period.anyContains(floodfill.listSilences(), timeMicros)) {
                     silentMembers.add(floodfill);
                 } else if (floodfill.listOutages().stream()
@@ -189,6 +194,7 @@ final class RemovalEstimator {
                 }
             }
         }
+        int listedCount = listedMembers.size();
         int silentCount = silentMembers.size();
         long servingCount = floodfills.stream()
                 .filter(floodfill -> floodfill.admission().untilMicros() <= timeMicros
@@ -208,7 +214,26 @@ final class RemovalEstimator {
         }
         if (2 * silentCount >= listedCount) {
             majorityOutages.add(period);
+            List<RouterTimeline> voters = selectCertainVoters(listedMembers);
+            if (2
+                            * voters.stream()
+                                    .filter(voter -> Period.anyContains(voter.listSilences(), timeMicros))
+                                    .count()
+                    >= voters.size()) {
+                electorateOutages.add(period);
+            }
         }
+    }
+
+    /** Returns as many of the oldest members as the run began with, and at least those that always vote. */
+    private static List<RouterTimeline> selectCertainVoters(List<RouterTimeline> members) {
+        long initialCount = members.stream()
+                .filter(member -> member.admission().untilMicros() <= 0)
+                .count();
+        return members.stream()
+                .sorted(Comparator.comparingLong(member -> member.optIn().fromMicros()))
+                .limit(Math.max(Electorate.MIN_VOTER_COUNT, initialCount))
+                .toList();
     }
 
     /**

@@ -181,6 +181,21 @@ class RemovalEstimatorTest {
         assertThat(paused.isListedAt(toMicros(700))).isFalse();
     }
 
+    /** 20 newcomers and some of 16 founders are cut off from 200 s. */
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void silentMajorityMayBeRemovedOnlyIfItLacksHalfOfTheVoters(int silentFounderCount, boolean isRemovalPossible) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, silentFounderCount, Period.at(0), createCutOff(200));
+        addFloodfills(floodfills, 16 - silentFounderCount, Period.at(0));
+        addFloodfills(floodfills, 20, createAdmission(80, 90), createCutOff(200));
+
+        Removals removals =
+                new RemovalEstimator(floodfills, new AdmissionDelay(0, 0)).estimateRemovals(floodfills.get(35));
+
+        assertThat(removals.possible()).hasSize(isRemovalPossible ? 1 : 0);
+    }
+
     /** Returns a fault that lasts until 500 s. */
     private static FaultInterval createCutOff(int startSecond) {
         return new FaultInterval(FaultInterval.Kind.CUT_OFF, toMicros(startSecond), toMicros(500), "cut off");
