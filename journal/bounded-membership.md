@@ -84,4 +84,4 @@ the last, within 120 to 600 s. Smaller tables keep the fixed bounds.
 ## What remains
 
 - Each floodfill sends three probes to each crashed member, and pulls gossip about once a second under churn.
-- A split is still found member by member, which takes over a minute at 2,500 floodfills, and `MAX_SILENT_COUNT` still stands in for a proof.
+- A split is still found member by member, which takes over a minute at 2,500 floodfills.
