@@ -212,7 +212,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 35: after versions fell, a host readmitted a removed client](bug-35-restriction-frozen-after-lapse.md)
 - [Bug 36: a conditional version readmitted a removed client](bug-36-conditional-version-readmits.md)
 - [Bug 37: after an upgrade, a removed client was readmitted](bug-37-upgrade-readmits-removed-client.md)
-- [Bug 38: a private service gained readers without `--widen-readers` (partly fixed)](bug-38-private-service-gains-readers.md)
+- [Bug 38: a private service gained readers without `--widen-readers`](bug-38-private-service-gains-readers.md)
 - [Bug 39: a minority of liars stalled every router's polls](bug-39-roster-download-stall.md)
 - [Bug 40: two hostile replicas hid a record with invalid attachments](bug-40-invalid-attachments.md)
 - [Bug 41: one client evicted the honest relays by claiming their contacts](bug-41-claimed-relay-contacts.md)
@@ -236,7 +236,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 59: replacing the API token ended `--keep-alive` and `--watch`](bug-59-token-change-ends-streams.md)
 - [Bug 60: a publication never retried a local BUSY](bug-60-keep-alive-never-retries.md)
 - [Bug 61: a standby took over too late from short-lived entry points](bug-61-standby-margin.md)
-- [Bug 62: hosts superseded each other until their calls failed (partly fixed)](bug-62-concurrent-publish-livelock.md)
+- [Bug 62: hosts superseded each other until their calls failed](bug-62-concurrent-publish-livelock.md)
 - [Bug 63: `udp_advertise` was ignored without `reachability = "public"`](bug-63-advertised-endpoint-ignored.md)
 - [Bug 64: a founder without hairpinning failed publishes in a small network](bug-64-no-hairpinning.md)
 - [Bug 65: an advertised address that was assigned after the start was never used](bug-65-address-assigned-late.md)
@@ -328,7 +328,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 231: a replaced standby whose entry points have expired withdraws the primary's record](bug-231-expired-standby-withdraws.md)
 - [Bug 232: an update cancels the widening of a publication that waits at the limit on services](bug-232-waiting-publication-loses-widening.md)
 - [Bug 233: a publication that waits at the limit on services readmits a removed client](bug-233-waiting-publication-readmits-client.md)
-- [Bug 234: a master key's withdrawal hides the concurrent removal of a client (partly fixed)](bug-234-withdrawal-hides-removal.md)
+- [Bug 234: a master key's withdrawal hides the concurrent removal of a client](bug-234-withdrawal-hides-removal.md)
 - [Bug 241: after `service_lifetime` is shortened, a floodfill with a new disk does not catch up](bug-241-shorter-lifetime-blocks-new-disk.md)
 - [Bug 242: one start with a mistyped `network_id` erases all retirements](bug-242-mistyped-network-id-erases-retirements.md)
 - [Bug 243: after a change of `rotation_period`, retired keys publish again](bug-243-migration-omits-retirements.md)
@@ -362,7 +362,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 320: a standby whose first record was rejected withdrew the primary's record](bug-320-rejected-standby-withdraws.md)
 - [Bug 321: a delegated host's updates prevented its retirement](bug-321-updates-starve-withdrawal.md)
 - [Bug 322: after a lapse, a master key's withdrawal hides the concurrent removal of a client](bug-322-lapsed-withdrawal-hides-removal.md)
-- [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE` (partly fixed)](bug-323-slow-path-fails-removal.md)
+- [Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE`](bug-323-slow-path-fails-removal.md)
 - [Bug 324: a publication that waited at the limit on services undid a later removal on its own router](bug-324-waiting-publication-undoes-local-removal.md)
 - [Bug 330: floodfills that alone completed a removal serve after their own removal](bug-330-partial-removal-keeps-minority-serving.md)
 - [Bug 490: the fix of bug 330 holds a removal for good in a table of 4](bug-490-held-removal-in-small-tables.md)
@@ -372,7 +372,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 342: a restart of a restored replica ends its provisional answers](bug-342-restart-clears-provisional-mark.md)
 - [Bug 420: a declared recovery left the network unavailable for a retention](bug-420-recovery-leaves-network-unavailable.md)
 - [Bug 440: answers are stale once restored floodfills have removed the last holders (open)](bug-440-stale-after-removal-of-holders.md)
-- [Bug 400: an expired, unsaved delegated version erased the master key's confirmed save (partly fixed)](bug-400-unsaved-version-erases-master-save.md)
+- [Bug 400: an expired, unsaved delegated version erased the master key's confirmed save](bug-400-unsaved-version-erases-master-save.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](bug-410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](bug-411-duration-by-the-system-clock.md)
 - [Bug 412: a publication that waited at the limit on services undid the removal by an ended registration](bug-412-waiting-publication-undoes-ended-removal.md)
@@ -389,9 +389,9 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 463: replicas that return just after a delayed removal refuse readers that still list them (open)](bug-463-return-just-after-a-removal.md)
 - [Bug 480: after a lapse, a withdrawal hid a removal whose lookup took over 2.3 s](bug-480-slow-removal-after-lapse.md)
 - [Bug 481: just after a lapse, a slow withdrawal omitted the version that ties with a removal](bug-481-slow-withdrawal-omits-tie.md)
-- [Bug 500: an unsaved version of the master key erased a later save of the delegated key (partly fixed)](bug-500-unsaved-master-version-erases-delegated-save.md)
-- [Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry (open)](bug-501-changes-at-a-delegation-expiry.md)
-- [Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key (open)](bug-502-renewal-passes-a-master-removal.md)
+- [Bug 500: an unsaved version of the master key erased a later save of the delegated key](bug-500-unsaved-master-version-erases-delegated-save.md)
+- [Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry](bug-501-changes-at-a-delegation-expiry.md)
+- [Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key](bug-502-renewal-passes-a-master-removal.md)
 - [Bug 510: lookups fail after the founders lose their disks (open)](bug-510-lookups-fail-after-erased-founders.md)
 - [Bug 521: a publish's lookup leaves its store too little time (open)](bug-521-lookup-leaves-too-little-time.md)
 - [Bug 522: a deferred store misses the save of a later version](bug-522-deferred-store-misses-a-later-save.md)

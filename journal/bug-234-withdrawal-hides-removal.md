@@ -1,4 +1,6 @@
-# Bug 234: a master key's withdrawal hides the concurrent removal of a client (partly fixed)
+# Bug 234: a master key's withdrawal hides the concurrent removal of a client
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes at 54e91ca0. It is a case of bug 38 that the documents do not list.
 

@@ -1,4 +1,6 @@
-# Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE` (partly fixed)
+# Bug 323: behind a round trip of 3.3 s, the removal of a client is `UNAVAILABLE`
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). With new entry points, a removal still needs a lookup. The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes at 44da2e5c. The script fails in the same way at 54e91ca0, before the tie-breaker of [bug 38](bug-38-private-service-gains-readers.md).
 

@@ -1,4 +1,6 @@
-# Bug 38: a private service gained readers without `--widen-readers` (partly fixed)
+# Bug 38: a private service gained readers without `--widen-readers`
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The unknown list needs a private key file. The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes. docs/services.md listed the five cases as limits.
 

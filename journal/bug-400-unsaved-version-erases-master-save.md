@@ -1,4 +1,6 @@
-# Bug 400: an expired, unsaved delegated version erased the master key's confirmed save (partly fixed)
+# Bug 400: an expired, unsaved delegated version erased the master key's confirmed save
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, in a random run on router processes at 61c2c3a4, and then with directed steps.
 

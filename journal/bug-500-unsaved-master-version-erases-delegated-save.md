@@ -1,4 +1,6 @@
-# Bug 500: an unsaved version of the master key erased a later save of the delegated key (partly fixed)
+# Bug 500: an unsaved version of the master key erased a later save of the delegated key
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes of 0e51d84e. It is a regression from the fix of [bug 400](bug-400-unsaved-version-erases-master-save.md), with the keys exchanged.
 

@@ -1,4 +1,6 @@
-# Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry (open)
+# Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes of 0e51d84e. It is a regression from the fix of [bug 400](bug-400-unsaved-version-erases-master-save.md).
 

@@ -1,4 +1,6 @@
-# Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key (open)
+# Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 **Found by** a model tester, on router processes of 0e51d84e.
 

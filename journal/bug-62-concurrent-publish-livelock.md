@@ -1,4 +1,6 @@
-# Bug 62: hosts superseded each other until their calls failed (partly fixed)
+# Bug 62: hosts superseded each other until their calls failed
+
+**Fixed** by [claimed terms](claimed-terms.md#known-bugs). The rest of this page describes the versions that they replaced.
 
 Found by a model tester.
 

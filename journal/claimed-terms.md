@@ -1,8 +1,8 @@
 # Claimed terms: the rules, and the model that checks them
 
-**Status.** Designed and modeled, not built. `TermRules`, in the tests of `netdb-core`, has the rules as pure functions, and `TermModelTest` searches them.
+**Status.** Built, except T10 and T11. `TermRules` has the rules as pure functions, which the product calls and `TermModelTest` searches. Those of T10 and T11 are in the tests' `RepairRules`.
 
-**Problem.** One integer encodes a service's delegation, the time, changes of readers and ties. It emulates a compare-and-swap with margins, and each fix has caused the next bug:
+**Problem.** One integer encoded a service's delegation, the time, changes of readers and ties. It emulated a compare-and-swap with margins, and each fix caused the next bug:
 [400](bug-400-unsaved-version-erases-master-save.md) led to [500](bug-500-unsaved-master-version-erases-delegated-save.md), [501](bug-501-changes-at-a-delegation-expiry.md) and [502](bug-502-renewal-passes-a-master-removal.md).
 
 **Design.** Records are ordered by (generation, term, sequence), as in Multi-Paxos. A host claims a term on a save quorum, whose replies show it the newest record.
@@ -16,14 +16,14 @@ L is the service lifetime, 11 minutes by default, and S the maximum clock skew, 
 | Rule | Statement | Function |
 |---|---|---|
 | T1 Order | A **rank** is (generation, term number, nonce, sequence), compared in that order, then by header hash. The first three are the **term**. A delegated key signs only in the generation that equals its issue second, and is retired by a higher one. A record is current in spite of a lower rank if it is dated S after the other's expiry, and that one does not retire its key. This is R2's resumption, now for every record that has a term or a generation. | `Rank`, `isResumedAfter`, `isRetired` |
-| T2 Choice | The term number is the service's clock in ms, or the highest shown one of the generation plus 1. Each claim has a new random nonce. A term lives in memory only, so each restart claims anew. Only a header with a valid signature counts as shown. The master key takes the highest shown generation; the next one if the term numbers are exhausted; and at least the second after its call for a withdrawal. A host claims a generation above that of every record that it knows only after a lookup whose result passes T4. | `chooseTerm`, `raisesGeneration` |
+| T2 Choice | The term number is the service's clock in ms, or the highest shown one of the generation plus 1. Each claim has a new random nonce. Only a header with a valid signature counts as shown. The master key takes the highest shown generation; the next one if the term numbers are exhausted; and at least the second after its call for a withdrawal. A host claims a generation above that of every record that it knows only after a lookup whose result passes T4. | `chooseTerm`, `raisesGeneration` |
 | T3 Fence | A replica's **fence** is the highest term of any unexpired header that it has received. It acknowledges a header, after the fsync, only at or above the fence, also if it holds that very record. It still stores a newer record below the fence, which may be saved elsewhere. A grant shows the replica's record. A claim needs the quorum of a save, with the same waits for a confirmed one (R4, R6, R8). | `passesFence` |
-| T4 Readers | After the grant, a host signs only if no shown record has a higher term, and only for readers of the newest record that it was shown or remembers, unless the call widens. If that record has expired, the newest live one that the call knows binds too. A withdrawal carries these restrictions. An automatic retry widens only while the newest record is the one that the host knew when the call ended, and no other binds. A private key file signs no public record. A standby decides by the record that the grants show. | `keepsRestriction` |
-| T5 Lease | The holder signs further records without a claim, dated less than L after its claim or its last **saved** record. A newer record of another host ends the term. | `isLeaseValid` |
+| T4 Readers | After the grant, a host signs only if no shown record has a higher term, and only for readers of the newest record that it was shown or remembers, unless the call widens. If that record has expired, the newest live one that the call knows binds too. A withdrawal carries these restrictions. An automatic retry widens only while the newest record is the host's own, the one that it knew when the call ended, or dated over S before the call. A private key file signs no public record. A standby decides by the record that the grants show. | `ReaderGuard` |
+| T5 Lease | The holder signs further records without a claim, dated less than L after its claim or its last **saved** record. A newer record of another host ends the term. Each change of readers or withdrawal takes the next nonce. A restarted host resumes the term of its last save, but claims before a change. | `isLeaseValid`, `continueTerm` |
 | T6 Disclosure | The holder needs a lookup that began after it was given the plaintext, and that shows no other host's newer record. It needs none for a withdrawal, for a public record after a public one, or for the plaintext of its previous record with no further readers. A grant counts as that lookup. | `needsLookup` |
 | T7 Expiry | A header is accepted only until its expiry, L after its date. A replica keeps its fence for **2 L + 3 S** of running time (25 minutes) after the last header of that term, and the record for L + 2 S as today. Beyond that it keeps only retirements: the last record of a service that has a generation or a restriction, and the first header of its highest generation, **also if that is a claim**. | `computeFenceRetention`, `isRetained` |
 | T8 Placement | Records go to the epochs of R3. A claim goes to each epoch from **one fence retention before its date** to L + S after it, and needs its quorum in each. | |
-| T9 Catch-up | A replica in a gap acknowledges no header, as today for services. A catch-up copies fences and **retirements** with their remaining retention, and its waits (R7, R8) cover grants. Time closes a gap for acknowledgments only after the fence retention. | |
+| T9 Catch-up | A replica in a gap acknowledges no header, as today for services. A catch-up copies fences and **retirements** with their remaining retention, and its waits (R7, R8) cover grants. Time closes a gap for acknowledgments after the fence retention, and for fresh terms (T11) after the record's. | `isClaimedAfterGap` |
 | T10 Wide save | A **wide save** is a save with 12 of the 16 seats, where a member of both groups has two; in smaller groups, n - f of each, added. Every confirmed save is wide. A claim needs one if its generation exceeds the newest record's. A restricted record needs one, unless its term has had a wide save of exactly its readers, and has signed for no others since. | `isWideSave`, `needsWideSave` |
 | T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas with 5 seats, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready once it has stored a *record* of such a term that it may acknowledge. So the owner repairs a key with an ordinary claim and store. | `isRepairRead`, `isClaimedAfterGap` |
 | T12 Versions | Version v of formats 1 and 2 has the rank (v >> 21, 0, 0, v) from 2^48, and else (0, 0, 0, v). A sequence is the clock in units of 2^-21 s, or the previous one plus 1. The API reports it as `version`. | `convertVersion`, `chooseSequence` |
@@ -32,68 +32,36 @@ T1 to T3 replace R1 for services, T4 to T6 most of R16, and T9 to T11 extend R7.
 
 ## Implementation
 
-Byte layouts, reply codes and the handling of results are proposals. The model checks what they carry, not their encoding.
+The [protocol](../docs/protocol/directory.md#a-hosts-publish) has the formats, the messages and a host's call. The model checks what they carry, not their encoding.
 
-### Formats
-
-| Item | Content |
-|---|---|
-| Header, format 3 | As format 1, with `u8 flags, u32 generation, u48 term number, u48 nonce, u64 sequence` in place of the version, and a delegation if flagged. Flags: delegated and **retained**. The record is invalid if a delegation's issue time is not the generation. Leave room for a signature type. |
-| Retained flag | Replicas cannot see a restriction. A host sets the flag if the generation is above 0, the record is restricted, or the newest record had the flag. Versions from 2^48 count as flagged. |
-| Claim | A header with sequence 0, its signature and no body. It is no record: no lookup returns it. Its term number, date and expiry carry the service's clock offset, and its nonce names no host (R12). |
-| Stamp | The rank and 8 bytes of the header hash: 32 bytes in place of 16, in each answer for a service. A variable-length encoding could save most of that. |
-| `records.db` | Per routing key, a fence row with the signed header and its remaining retention. While the record is of the fence's term, the record's row can serve; its header must then outlast its body. A claim for a new key counts as a new key (R9), and has the price of a store. |
-| `state.db` | Restrictions and remembered versions get ranks. A registration with an unsaved widening stores the pinned stamp (T4). No term, lease or sequence is stored. |
-| Key file | A `private` flag, which a delegation inherits. |
-
-### Messages
-
-| Request | Reply | When |
+| The design had | Built instead | Why |
 |---|---|---|
-| `CLAIM`: routing key, claim, known stamp | `GRANTED`, with the replica's stamp, and its record if that is newer than the known one | T3, after the fsync and the announcement of the write counter. It has the *after catch-up* flag of `STORED`. It counts once the host holds an authentic record of at least that stamp, as an answer does (R5). |
-| `CLAIM` or `STORE` | `FENCED`, with the fence's signed header | The term is below the fence. `ROLLED_BACK` stays for a newer record. |
-| | `NOT_READY`, with the lowest fresh term number if the replica is repairable | T9, T11. That number is the gap's opening plus 2 S, by the replica's clock. The claim's date must exceed it too, and shared clock steps suspend repairs as they do for routers' keys. |
-| `RECONCILE`, `FETCH` | In a catch-up, also fences and retirements | T9. Ordinary sessions and floods need not spread claims. |
-| `RETIREMENT` | As today, also for a claim | T7. An offered claim sets the generation of the fence. |
+| The requests and replies `CLAIM`, `GRANTED` and `FENCED`, and fence rows | A claim is a `STORE` under the routing key with its last bit inverted. | Prices, floods, gaps, catch-up, retention and migration apply to it as they are. |
+| A new claim at each restart | The term is resumed (T5). | A term number is a time, so all services of a host would show its restart in their next records (R12). The model then found that a restored host's change ties with a lost one; hence the nonce per change. |
+| Terms without end | A random age, 66 lifetimes on average | Services that return together after an outage would stay linked for good. It costs one claim in 66 renewals. |
+| Time closes a gap for publishes after 25 minutes | After 13 for a fresh term | With 25, a key whose replicas were all lost stays dark for 12 minutes longer than before. With 13, the fault tests of lost copies, catch-up and rollbacks pass with their former times. |
+| A claim needs a confirmed save, 6 + 6 + 3 | A save that is also a confirmed read, 5 + 4 + 2 | It must meet saves, not reads. So it is as available as the lookup that it replaces. The seniors' part of a confirmed save suffices too, or Sybils in the closest group would keep a host from signing. |
+| Every claim of a new generation follows a lookup | Not that of a widening or a withdrawal | T4 cannot reject those. |
+| A shown claim that retires the key is not remembered | It is. | Replicas hand it on as a retirement in any case. |
+| A stamp of 32 bytes | 16 for routers, 26, or 30 with a generation | Each answer has one. |
 
-A repeated claim or store is acknowledged again. All of them go through the service's tunnels (R11). A replica must serve a previous epoch's key for claims until the fence retention has passed (T8).
+A claim's attempts follow a lookup's backoff, and skip it after an empty response through a new tunnel. Without that, 13 of 200 first publishes failed in one run of `DisconnectedLastRelayTest`;
+with it, 2 of 3,800 in 19 runs, and 13 before terms.
 
-### A host's call
-
-A router has one term per service and key, and runs a service's calls in order (R18). Its states are `NO_TERM`, `LOOKING_UP`, `CLAIMING`, `STORING` and `HOLDING`.
-
-1. With a lease, look up if T6 says so, check T4, sign the next sequence and store it.
-2. Without one, look up first if the claim would raise the known generation, and stop if T4 rejects the call. Only if the replicas that reply `NOT_READY` could make a save do 5 ready seats suffice for this lookup.
-3. Claim by T2. After a `FENCED` that prevents the quorum, choose again, after a random backoff from the second time on.
-4. Check T4 against the newest record of the grants. Sign, dated no earlier than that record, and store.
-5. A store that lacks its quorum for `FENCED`, `ROLLED_BACK` or a repairable replica's `NOT_READY` continues at step 2. So does a failed lookup in step 1. After a save with a minority of `FENCED`, claim before the next record if the key can exceed that fence, or those replicas confirm nothing.
-
-| Case | Round trips | Result |
-|---|---|---|
-| The holder renews a public record, withdraws, or renews or narrows unchanged plaintext | 1 | |
-| The holder has new private plaintext, or widens | 2 | A retry may use the lookup of its call, so a slow path needs two attempts of one round trip. |
-| A first publish, a restart, a takeover, or a publish after a lapse | 2 | |
-| A router's first publish with a delegation, or above a delegation's record; the master key's withdrawal | 3 | No withdrawal is signed without a grant. A retry may use the lookup and the lease. |
-| A shown record retires the key | | `REJECTED`, remembered as today. |
-| Only a shown claim retires it | | `REJECTED` if the quorum fails. Not remembered, since the claim may be on a minority. |
-| A delegation's term numbers are exhausted, which takes a thief | | `VERSIONS_EXHAUSTED`. |
-| A save that T10 needs is not wide | | `UNAVAILABLE`, although readers find the record. |
-
-A registration that T4 rejects retries with lookups, not claims, which would depose the active host each time. The times of a takeover stay, as does the rule of R16 for a standby that finds no record.
+Two departures have a price, and the model has a test of each. A host that is restored to before an unsaved change can resume below that record. And if time closes a gap, an unsaved record of a lost generation can hide the master key's save, as it could before terms.
 
 ### Migration
 
 Nothing is rewritten, so a kill cannot interrupt it. Signed records of formats 1 and 2 stay valid, and `convertVersion` gives their rank when they are parsed. It also converts, on load, a client's remembered version, its
 remembered delegation, a restriction's two versions and a withdrawal's announced version, which counts as a shown rank. New rows need a length or a tag that the old ones cannot have. Such a record's fence is (generation, 0, 0), below every claim of its generation.
 
-`VersionConversionTest` lets `RecordSigner` sign 60 histories of 40 records, by the master key and delegations, with changes of readers, tie-breakers, withdrawals and lapses. For every pair, the conversion keeps the order, the resumption,
+`VersionConversionTest` reads histories that the signer of `957d2c6a` wrote, by the master key and delegations, with changes of readers, tie-breakers, withdrawals and lapses. For every pair, the conversion keeps the order, the resumption,
 the retirement and the remembered retirement. A new sequence exceeds every such version. Only a delegation issued before April 1974 gets a wrong generation; its versions are below 2^48 today too.
 
-### What is deleted
+### Size
 
-`SigningHistory` and `EarlierCalls`; `VersionTerms`, but for the resumption; in `RecordSigner`, all but the dating and the signature; in `Publish` and `CheckedPublishQueue`, conditional versions, margins, tie-breakers, random skips, double stores and
-the timeouts that choose between them; the announced version of new withdrawals; a delegation's range and its clock. The deferred store under a later epoch's key can go too: the model sends a record to all its epochs at once.
-Padding tags stay, for the comparison of readers in T10.
+Margins, tie-breakers, conditional versions, random skips, double and deferred stores and a delegation's clock are gone, with `SigningHistory`, `EarlierCalls` and `CheckedPublishQueue`. The product did not shrink, though:
+the change deletes 2,200 lines and adds 3,200. `hosting` has the same size as before; ranks, fences and the catch-up of retirements are new. Padding tags are still written, for the comparison of readers in T10.
 
 ## The model
 
@@ -115,7 +83,7 @@ mvn -pl netdb-core test -Dtest=TermModelTest    # 71 s on one core, in a heap of
 
 ### All rules: no violation
 
-`Configuration` has the calls of each search: 2 or 3 calls by up to 3 hosts, after a saved record. Searches have 3 replicas per table with majority quorums, or 1 where calls or ticks are the subject. Those with a liar have 4, and use `QuorumPolicy`.
+The counts are those of the design, before the changes above. `Configuration` has the calls of each search: 2 or 3 calls by up to 3 hosts, after a saved record. Searches have 3 replicas per table with majority quorums, or 1 where calls or ticks are the subject. Those with a liar have 4, and use `QuorumPolicy`.
 
 | Search | States | With one more call, run once |
 |---|---|---|
@@ -180,7 +148,7 @@ States are those visited up to the shortest counterexample. "Unsaved" is a recor
 | `RETIRED_KEY_CANNOT_RESUME` | 6,529 | `RETIRED_KEY_WORKS` | The newer delegation's record expires, and a thief's later record supersedes it. |
 | `FENCE_COMPARES_THE_GENERATION_FIRST` | 21 | `NO_PROGRESS` | A thief claims the highest term number, which fences the next delegation. |
 | `TERM_HAS_A_RANDOM_NONCE` | 19,878 | `HIDDEN_SAVE` | A restored host claims its term again. Its unsaved record ties with the save. |
-| `TERM_IS_NOT_STORED` | 850 | `HIDDEN_SAVE` | A restored host signs a sequence again, with the same result. |
+| `SEQUENCE_FOLLOWS_THE_CLOCK`, `CHANGE_TAKES_THE_NEXT_NONCE`, `RESUMED_TERM_CHANGES_NOTHING` | | | A restored or copied host signs at or below a record that its disk lacks. |
 | `SHOWN_CLAIM_IS_VERIFIED` | 11 | `NO_PROGRESS` | A liar invents a later generation, and the host stops. |
 | `MASTER_KEY_ADOPTS_THE_SHOWN_GENERATION` | 20 | `NO_PROGRESS` | The master key cannot follow a delegation's record. |
 | `MASTER_KEY_LEAVES_AN_EXHAUSTED_GENERATION` | 21 | `NO_PROGRESS` | A thief's highest term number stops the master key. |
@@ -288,11 +256,10 @@ without the record would keep the claim as a retirement, and hand it on. The pro
 Renewals, and a public service's claims within a generation, need no wide save. Without T11, T10 is unnecessary, so the two can be built last.
 
 - **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [I-53](bug-I-53-refusals-that-safety-requires.md) that lose all replicas stay.
-  Such a key takes publishes again after 25 minutes, in place of 13 today; its lookups may answer after 13.
 - **A deposed host of a public service sends one more public record,** also after another host has saved a first list. No read returns it, but replicas receive it. That is the price of a renewal without a lookup, and a test shows it.
 - **Evicted retirements** bind no one, as in [bug 43](bug-43-retired-key-works-again.md). A test shows that too.
 - **A granted claim of a new generation retires the older keys,** also if its host then fails. An unsaved record does so today.
-- **[Bug 62](bug-62-concurrent-publish-livelock.md) stays.** Primaries that publish together depose each other, and only the backoff separates them.
+- **Primaries that publish together** depose each other, and only a random backoff separates them. That suffices for the tests of [bug 62](bug-62-concurrent-publish-livelock.md).
 - **Liars** are tolerated by confirmed quorums only, as today. A repair read tolerates none.
 
 ## Several active hosts

@@ -64,6 +64,28 @@ final class NetdbCommandTest {
     }
 
     @Test
+    void privateFlagIsStoredAndDelegated() throws IOException {
+        Path privateKey = directory.resolve("private.key");
+        Path publicKey = directory.resolve("public.key");
+        runCommand("keygen", "--private", "--out", privateKey).assertExitCode(0);
+        runCommand("keygen", "--out", publicKey).assertExitCode(0);
+
+        runCommand("delegate", "--key", privateKey, "--out", directory.resolve("inherited.key"))
+                .assertExitCode(0);
+        runCommand("delegate", "--private", "--key", publicKey, "--out", directory.resolve("flagged.key"))
+                .assertExitCode(0);
+
+        for (String name : List.of("private.key", "inherited.key", "flagged.key")) {
+            assertThat(ServiceKeyFile.read(directory.resolve(name)).isPrivate())
+                    .as(name)
+                    .isTrue();
+        }
+        assertThat(ServiceKeyFile.read(publicKey).isPrivate()).isFalse();
+        runCommand("keygen", "--private", "--client", "--out", directory.resolve("client.key"))
+                .assertBadInput("--private");
+    }
+
+    @Test
     void emptyPathIsRefused() {
         runCommand("status", "--data-dir", "").assertBadInput("--data-dir", "the path is empty");
     }

@@ -73,7 +73,10 @@ final class ServicePublisher {
     Optional<Failure> findRejection(ServiceRecord record) {
         RejectionReason reason =
                 RecordValidator.findPublishRejection(parameters, service, record, clock.getWallTimeMillis());
-        if (reason != null && (clock.isVerified() || reason == RejectionReason.OVERSIZED)) {
+        if (reason != null
+                && (clock.isVerified()
+                        || reason == RejectionReason.OVERSIZED
+                        || reason == RejectionReason.LIST_REQUIRED)) {
             return Optional.of(new Failure.Rejected(reason.getDescription()));
         }
         return reason != null && hostedRecord != null
@@ -82,14 +85,14 @@ final class ServicePublisher {
                 : Optional.empty();
     }
 
-    /** Returns {@link Publisher#getVersionFloor}, or 0 if this publisher does not own the service. */
-    long getVersionFloor() {
-        return publisher == null ? 0 : publisher.getVersionFloor();
+    /** Returns {@link Publisher#getKnownGeneration}, or 0 if this publisher does not own the service. */
+    long getKnownGeneration() {
+        return publisher == null ? 0 : publisher.getKnownGeneration();
     }
 
     /** This publisher must own the service. */
-    Cancellable refreshVersionFloor(Runnable callback) {
-        return Objects.requireNonNull(publisher).refreshVersionFloor(callback);
+    Cancellable refreshKnownGeneration(Runnable callback) {
+        return Objects.requireNonNull(publisher).refreshKnownGeneration(callback);
     }
 
     Optional<Failure> acquireOwnership() {

@@ -286,7 +286,7 @@ public final class ServiceRegistry {
             return existing != null
                             && (!clock.isVerified() || (service.delegation() != null && !hasSameKey(existing.row)))
                             && findConflict(existing).isEmpty()
-                    ? Optional.of(existing.publisher.refreshVersionFloor(callback))
+                    ? Optional.of(existing.publisher.refreshKnownGeneration(callback))
                     : Optional.empty();
         }
 
@@ -340,12 +340,13 @@ public final class ServiceRegistry {
         }
 
         private boolean hasSameKey(RegistrationStore.@Nullable Row other) {
-            return other != null && Arrays.equals(other.service().seed(), service.seed());
+            return other != null && Arrays.equals(other.service().encode(), service.encode());
         }
 
         private Optional<Failure> findConflict(Registration existing) {
             Delegation delegation = service.delegation();
-            boolean retired = delegation != null && delegation.getMaxVersion() < existing.publisher.getVersionFloor();
+            boolean retired =
+                    delegation != null && delegation.getGeneration() < existing.publisher.getKnownGeneration();
             return findDowngrade(existing.row, createRow(existing.row), policy)
                     .or(() -> retired ? Optional.of(KEY_RETIRED) : Optional.empty());
         }

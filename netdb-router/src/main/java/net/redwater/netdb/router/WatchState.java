@@ -79,15 +79,10 @@ final class WatchState {
         return Math.max(delayMillis, Math.max(MIN_DELAY_MILLIS, retryAfterMillis));
     }
 
-    /**
-     * The identity has accepted {@code found} after {@code previous} (R2). So a lower version with a later expiry has resumed the
-     * service, and another record of the same version has won a tie.
-     */
+    /** The identity has accepted {@code found} after {@code previous} (R2), so any other record is newer, also one with a lower version. */
     private static boolean isNewer(LookupResult.Found found, LookupResult.Found previous, long wallTimeMillis) {
-        if (found.version() != previous.version()) {
-            return found.version() > previous.version() || found.expiresAt().isAfter(previous.expiresAt());
-        }
-        return !found.expiresAt().equals(previous.expiresAt())
+        return found.version() != previous.version()
+                || !found.expiresAt().equals(previous.expiresAt())
                 || !Objects.equals(
                         found.body().findLivePart(wallTimeMillis),
                         previous.body().findLivePart(wallTimeMillis));

@@ -36,7 +36,7 @@ class WatchStateTest {
                                 createFound(1),
                                 NOT_FOUND)
                         .map(result -> state.acceptResult(result, 0)))
-                .containsExactly(true, false, true, false, true, false, false, true, false, true);
+                .containsExactly(true, false, true, false, true, false, false, true, true, true);
     }
 
     @Test

@@ -153,6 +153,11 @@ final class HostingCluster implements NodeCustomizer {
 
     void recordSignature(Moment moment, int key, byte[] bytes) {
         SignedRecord record = SignedRecord.decode(crypto, bytes);
+        if (record.isClaim()) {
+            history.claims.add(new Signature(-1, moment, key, record, null, 0, 0));
+            hosts.get(moment.host()).addLine("claims " + record.getHeader().rank() + " with key " + key);
+            return;
+        }
         ServiceRecord body = record.isWithdrawal()
                 ? null
                 : (ServiceRecord) Objects.requireNonNull(
@@ -171,7 +176,7 @@ final class HostingCluster implements NodeCustomizer {
         history.signatures.add(signature);
         hosts.get(moment.host())
                 .addLine("signs " + signature + " of " + (body == null ? "a withdrawal" : signature.call) + " with key "
-                        + key + ", version " + record.getHeader().version() + ", until " + expiryMillis / 1000.0);
+                        + key + ", rank " + record.getHeader().rank() + ", until " + expiryMillis / 1000.0);
     }
 
     /** Client {@link HostingHistory#CLIENT_COUNT} has only the address. A new identity remembers no version. */

@@ -38,6 +38,7 @@ final class HostingHistory {
 
     final List<Call> calls = new ArrayList<>();
     final List<Signature> signatures = new ArrayList<>();
+    final List<Signature> claims = new ArrayList<>();
     final List<Report> reports = new ArrayList<>();
     final List<Lookup> lookups = new ArrayList<>();
     final List<Listing> listings = new ArrayList<>();

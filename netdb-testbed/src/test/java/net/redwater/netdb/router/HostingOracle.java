@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -260,17 +259,6 @@ final class HostingOracle {
                                 || later.arguments.key() != call.arguments.key()
                                 || later.arguments.standby()
                                 || call.arguments.standby()));
-        if (call.result instanceof Failure failure
-                && failure.message().contains("readers could not be looked up")
-                && streamCallsSince(call, end).count() > 1
-                && IntStream.range(0, HostingCluster.HOST_COUNT)
-                        .anyMatch(host -> history.hasFault(host, call.start.millis(), end.millis())
-                                || history.isStarting(host, call.start.millis(), end.millis()))) {
-            // docs/guarantees.md: a change of the list needs a lookup. Another host's fault can delay that, since it is
-            // also a relay.
-            countExcuse("an overtaken change of the list had no lookup");
-            return;
-        }
         boolean isInvalid = call.result instanceof Failure failure
                 && (INVALID_CHANGE_PATTERN.matcher(failure.message()).find()
                         || (failure.message().contains("unverified clock")
@@ -304,7 +292,7 @@ final class HostingOracle {
         } else if (report.result().equals(KEY_RETIRED)) {
             checkRule(
                     Rule.RETIREMENT_HOLDS,
-                    history.signatures.stream()
+                    Stream.concat(history.signatures.stream(), history.claims.stream())
                             .anyMatch(signature -> signature.moment.millis() <= millis
                                     && order.mayBeRetiredBy(report.key(), signature)),
                     millis,

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.router.HostingHistory.Moment;
 import net.redwater.netdb.router.HostingHistory.Report;
@@ -85,10 +86,12 @@ final class HostingOrder {
         if (key == MASTER_KEY || signature.key != MASTER_KEY) {
             return isRetiredBy(key, signature);
         }
-        return history.signatures.stream()
+        // A claim of the master key retires delegations only for a withdrawal.
+        return Stream.concat(history.signatures.stream(), history.claims.stream())
                 .anyMatch(earlier -> earlier.moment.millis() <= signature.moment.millis()
                         && (earlier.key == MASTER_KEY
                                 ? earlier.call == null
+                                        && findEarliestCallMillis(earlier) > 0
                                         && history.keyIssueMillis.get(key)
                                                 < earlier.moment.millis() + 1000 + dateErrorMillis
                                 : key < earlier.key));

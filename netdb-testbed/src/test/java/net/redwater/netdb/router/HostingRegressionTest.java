@@ -8,13 +8,9 @@ import static net.redwater.netdb.router.HostingOrder.CALL_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RejectionReason;
-import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.router.HostingHistory.Arguments;
@@ -101,15 +97,13 @@ class HostingRegressionTest {
 
     @Test
     void updateWhoseEntryPointExpiresDuringItsLookupIsNotReportedAsRejected() {
-        assertSaved(host.submitCall(Kind.UPDATE_PUBLICATION, createArguments(MASTER_KEY)));
+        assertSaved(host.submitCall(Kind.UPDATE_PUBLICATION, new Arguments(MASTER_KEY, 1, false, false, 0, NEVER)));
         host.requestFaults.put(RequestType.LOOKUP, RequestFault.DELAY_RESPONSE);
 
         Call expired = host.submitCall(
-                Kind.UPDATE_PUBLICATION,
-                new Arguments(MASTER_KEY, ALL_READERS, false, false, 0, cluster.getMillis() - 500));
+                Kind.UPDATE_PUBLICATION, new Arguments(MASTER_KEY, 1, false, false, 0, cluster.getMillis() - 500));
         Call expiring = host.submitCall(
-                Kind.UPDATE_PUBLICATION,
-                new Arguments(MASTER_KEY, ALL_READERS, false, false, 0, cluster.getMillis() + 500));
+                Kind.UPDATE_PUBLICATION, new Arguments(MASTER_KEY, 1, false, false, 0, cluster.getMillis() + 500));
 
         assertThat(awaitResult(expired)).isEqualTo(HostingHistory.ENTRY_POINTS_EXPIRED);
         assertThat(awaitResult(expiring))
@@ -144,48 +138,12 @@ class HostingRegressionTest {
         assertSaved(host.submitCall(Kind.PUBLISH_ONCE, createListArguments(3, false)));
     }
 
-    @Test
-    void recordThatWinsATieWithANarrowerOneIsNotReportedAsRejected() {
-        cluster.delegateKey(Duration.ofDays(365));
-        Set<Boolean> tieOutcomes = new HashSet<>();
-        // The header hashes decide each tie.
-        for (int round = 0; round < 30 && tieOutcomes.size() < 2; round++) {
-            host.requestFaults.clear();
-            assertSaved(host.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 7, true, false, 0, NEVER)));
-            host.requestFaults.put(RequestType.STORE, RequestFault.DELAY_REQUEST);
-            Call wider = host.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 3, false, false, 0, NEVER));
-            Call narrower = otherHost.submitCall(Kind.PUBLISH_ONCE, new Arguments(1, 1, false, false, 0, NEVER));
-            // The narrower call's second version would end the tie.
-            cluster.network.runUntil(() -> findStamp(narrower).isPresent(), CALL_TIMEOUT_MILLIS);
-            otherHost.requestFaults.put(RequestType.STORE, RequestFault.DROP_REQUEST);
-            PublishResult result = awaitResult(wider);
-            otherHost.requestFaults.clear();
-            awaitResult(narrower);
-
-            Optional<VersionStamp> tiedStamp = findStamp(wider)
-                    .filter(stamp ->
-                            stamp.version() == findStamp(narrower).orElseThrow().version());
-            if (tiedStamp.isPresent()) {
-                boolean winsTie =
-                        tiedStamp.get().isNewerThan(findStamp(narrower).orElseThrow());
-                assertThat(result).isInstanceOf(winsTie ? Failure.Unavailable.class : Failure.Rejected.class);
-                tieOutcomes.add(winsTie);
-            }
-        }
-        assertThat(tieOutcomes).hasSize(2);
-    }
-
-    private Optional<VersionStamp> findStamp(Call call) {
-        return cluster.history.signatures.stream()
-                .filter(signature -> call.equals(signature.call))
-                .map(signature -> signature.record.getStamp())
-                .findFirst();
-    }
-
     /** Widens the readers of a service of client 0. The update signs before that is saved, and none of its stores arrives. */
     private Call failUpdateAfterWidening(Kind kind, int widenedReaders, int updatedReaders) {
         assertSaved(host.submitCall(kind, createListArguments(1, false)));
         Call widening = host.submitCall(kind, createListArguments(widenedReaders, true));
+        // An update with the same list that is ready together with the widening would replace it.
+        cluster.network.advanceTime(1);
         // Only a hosted record inherits the permission.
         Call update = host.submitCall(kind, createListArguments(updatedReaders, !kind.isHosted()));
         cluster.network.runUntil(() -> cluster.history.signatures.size() == 3, CALL_TIMEOUT_MILLIS);

@@ -48,7 +48,7 @@ final class ReaderOracle {
         history.calls.forEach(this::checkRejection);
     }
 
-    /** A renewal cannot replace a concurrent removal of a reader. */
+    /** No record without a permission replaces a concurrent removal of a reader, whatever its key is. */
     private void checkConcurrentRemovals(Lookup lookup) {
         if (!(lookup.result() instanceof OperationResult.Found found)) {
             return;
@@ -56,38 +56,27 @@ final class ReaderOracle {
         Signature signature = history.findSignature(found.record());
         for (Signature removal : order.listSavedBefore(lookup.startMillis())) {
             if (removal.call != null
-                    && removal.key == signature.key
                     && (Objects.requireNonNull(signature.call).arguments.readers() & ~removal.call.arguments.readers())
                             != 0
                     && order.getSaveMillis(removal) >= signature.moment.millis()
-                    && isRenewal(signature)) {
+                    && !hasPermission(signature, signature.call)
+                    && !isWidenedAfter(removal, lookup)) {
                 oracle.checkRule(
                         Rule.READERS_DO_NOT_WIDEN,
                         false,
                         lookup.endMillis(),
-                        () -> "the renewal " + signature + " has replaced the narrower " + removal);
+                        () -> signature + " has replaced the narrower " + removal);
             }
         }
     }
 
-    /** Returns whether each record that the lookup of {@code signature} can have shown is live, and has its key and its readers. */
-    private boolean isRenewal(Signature signature) {
-        Call call = Objects.requireNonNull(signature.call);
-        long startMillis = signature.moment.millis() - CALL_TIMEOUT_MILLIS;
-        return !hasPermission(signature, call)
-                && !order.listSavedBefore(startMillis).isEmpty()
-                && order.listCandidates(startMillis, startMillis).stream()
-                        .allMatch(other -> other.key == signature.key
-                                && other.call != null
-                                && other.call.arguments.readers() == call.arguments.readers()
-                                && other.expiryMillis > signature.moment.millis())
-                && history.signatures.stream()
-                        .noneMatch(other -> other.moment.millis() >= startMillis
-                                && other.moment.millis() < signature.moment.millis()
-                                && (other.call == null
-                                        || (other.moment.host() == signature.moment.host()
-                                                ? other.call.arguments.readers() != call.arguments.readers()
-                                                : (other.call.arguments.readers() & ~call.arguments.readers()) != 0)));
+    /** Returns whether a record with a permission may have followed {@code removal}, so that another may keep its readers. */
+    private boolean isWidenedAfter(Signature removal, Lookup lookup) {
+        return history.signatures.stream()
+                .anyMatch(other -> other.call != null
+                        && other.moment.millis() <= lookup.endMillis()
+                        && other.record.getStamp().isNewerThan(removal.record.getStamp())
+                        && hasPermission(other, other.call));
     }
 
     /** A host also remembers whom its own unsaved records exclude. */
@@ -145,11 +134,7 @@ final class ReaderOracle {
         if ((readers & ~inheritedReaders) == 0 || (call != null && hasPermission(signature, call))) {
             admittedReaders.put(signature, readers);
         } else {
-            boolean isExcused = isConcurrentChange(signature, predecessors);
-            admittedReaders.put(signature, isExcused ? readers : readers & inheritedReaders);
-            if (isExcused && effectMillis != NEVER) {
-                oracle.countExcuse("two hosts change the list or the key at once");
-            }
+            admittedReaders.put(signature, readers & inheritedReaders);
         }
         if (call != null && effectMillis != NEVER) {
             oracle.checkRule(
@@ -175,42 +160,5 @@ final class ReaderOracle {
                                 && saved.call.id >= widening.id
                                 && saved.moment.precedes(signature.moment)
                                 && saved.moment.writeLossCount() == signature.moment.writeLossCount()));
-    }
-
-    /**
-     * Returns whether "What a host cannot know" in docs/services.md permits {@code signature} to replace another host's concurrent change.
-     * Its other entries need a lost retirement, which no run has.
-     */
-    private boolean isConcurrentChange(Signature signature, List<Signature> predecessors) {
-        Moment moment = signature.moment;
-        return signature.call != null
-                && !isRenewal(signature)
-                && predecessors.stream()
-                        .anyMatch(other -> other.moment.host() != moment.host()
-                                && order.getSaveMillis(other) >= moment.millis() - CALL_TIMEOUT_MILLIS
-                                && order.getSaveMillis(other) != NEVER
-                                && !areChangesOfOneRecord(signature, other));
-    }
-
-    /** Returns whether both have the key of one live record, which was the only one that their lookups could show, and neither host had a fault. */
-    private boolean areChangesOfOneRecord(Signature first, Signature second) {
-        long startMillis = Math.min(first.moment.millis(), second.moment.millis()) - CALL_TIMEOUT_MILLIS;
-        long endMillis = Math.max(first.moment.millis(), second.moment.millis());
-        List<Signature> bases = order.listCandidates(startMillis, startMillis);
-        if (bases.size() != 1 || first.call == null || second.call == null) {
-            return false;
-        }
-        Signature base = bases.get(0);
-        return base.call != null
-                && base.key == first.key
-                && base.key == second.key
-                && base.expiryMillis > endMillis + order.dateErrorMillis
-                && order.getSaveMillis(base) < startMillis
-                && !history.hasFault(first.moment.host(), startMillis, endMillis)
-                && !history.hasFault(second.moment.host(), startMillis, endMillis)
-                && history.signatures.stream()
-                        .filter(other ->
-                                other.moment.millis() > base.moment.millis() && other.moment.millis() <= endMillis)
-                        .allMatch(other -> first.call.equals(other.call) || second.call.equals(other.call));
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
+import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -222,11 +223,17 @@ final class SimulatedServiceHost implements NodeCustomizer {
         };
     }
 
+    /** A claim reads the record, so it has the faults of lookups. Stores then fail after a granted claim too. */
+    private static RequestType classifyRequest(byte[] payload) {
+        RequestType type = RequestType.of(payload);
+        return type == RequestType.STORE && StoreQuery.decode(payload).isClaim() ? RequestType.LOOKUP : type;
+    }
+
     private Cancellable sendRequest(Scheduler scheduler, Channel tunnel, Request request, Consumer<Response> callback) {
         RequestFault fault = request.targets().isEmpty()
                 ? RequestFault.NONE
                 : requestFaults.getOrDefault(
-                        RequestType.of(request.targets().get(0).payload()), RequestFault.NONE);
+                        classifyRequest(request.targets().get(0).payload()), RequestFault.NONE);
         AtomicBoolean cancelled = new AtomicBoolean();
         Consumer<Response> lateCallback = response -> {
             if (!cancelled.get()) {

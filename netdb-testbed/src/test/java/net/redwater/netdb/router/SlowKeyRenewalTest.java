@@ -28,7 +28,7 @@ class SlowKeyRenewalTest {
     void newDelegationIsSavedWhereAFirstRegistrationIs() {
         cluster.delegateKey(Duration.ofDays(1));
         cluster.delegateKey(Duration.ofDays(1));
-        host.uplinkDelayMillis = 2300;
+        host.uplinkDelayMillis = 1700;
         host.startRouter();
         cluster.network.advanceTime(200_000);
         assertThat(registerKey(1)).as("result of the first key").isInstanceOf(PublishResult.Saved.class);

@@ -45,6 +45,8 @@ class WideningAtServiceLimitTest {
     @Test
     void updateInheritsTheWideningOfAWaitingPublication() {
         publishOnOtherHost(narrowRecord);
+        // The host has not seen this record, so only its date shows that it precedes the call (T4).
+        network.advanceTime(network.getDefinition().parameters().maxClockSkewMillis() + 2000);
         ServicePublisher publisher = startWideningAtServiceLimit();
 
         publisher.keepAlive(wideRecord, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, result -> {});

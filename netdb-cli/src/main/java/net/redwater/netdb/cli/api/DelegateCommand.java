@@ -37,13 +37,20 @@ public final class DelegateCommand implements Callable<Integer> {
             description = "How long the key can publish. Default: ${DEFAULT-VALUE}.")
     private Duration validity;
 
+    @Option(
+            names = "--private",
+            description =
+                    "The key never publishes without --authorized-clients. That is implied if the master key is private.")
+    private boolean isPrivate;
+
     @Mixin
     private Output output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ServiceIdentity delegated =
-                ServiceKeyFile.createDelegated(out.getKeyFile(), ServiceKeyFile.read(masterFile), validity);
+        ServiceIdentity master = ServiceKeyFile.read(masterFile);
+        ServiceIdentity delegated = ServiceKeyFile.createDelegated(
+                out.getKeyFile(), isPrivate ? master.withPrivateFlag() : master, validity);
         String address = delegated.address().toString();
         Instant expiresAt = Instant.ofEpochMilli(
                 Objects.requireNonNull(delegated.delegation()).getExpiresAtMillis());

@@ -28,6 +28,12 @@ public final class KeygenCommand implements Callable<Integer> {
             description = "Create an operator key instead, which signs network documents, and print its public key.")
     private boolean operator;
 
+    @Option(
+            names = "--private",
+            description =
+                    "Mark the service as private: neither this key nor its delegations publish it without --authorized-clients.")
+    private boolean isPrivate;
+
     @Mixin
     private Output output;
 
@@ -35,6 +41,10 @@ public final class KeygenCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (client && operator) {
             throw new IllegalArgumentException("expected only one of --client and --operator");
+        }
+        if (isPrivate && (client || operator)) {
+            throw new IllegalArgumentException(
+                    "--private applies only to a service key, not to --client or --operator");
         }
         String text = createKey();
         output.printResult(
@@ -46,8 +56,11 @@ public final class KeygenCommand implements Callable<Integer> {
         if (operator) {
             return OperatorKeyFile.create(out.getKeyFile()).text();
         }
-        return client
-                ? ClientKeyFile.create(out.getKeyFile()).text()
-                : ServiceKeyFile.create(out.getKeyFile()).address().toString();
+        if (client) {
+            return ClientKeyFile.create(out.getKeyFile()).text();
+        }
+        return (isPrivate ? ServiceKeyFile.createPrivate(out.getKeyFile()) : ServiceKeyFile.create(out.getKeyFile()))
+                .address()
+                .toString();
     }
 }

@@ -18,7 +18,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  */
 public record Attestation(DirectoryReply.Answer answer, byte[] publicKey, byte[] signature) {
     static final int BYTES = DirectoryReply.Answer.HEADER_BYTES
-            + VersionStamp.BYTES
+            + VersionStamp.MAX_BYTES
             + Referral.BYTES
             + CryptoSuite.KEY_BYTES
             + CryptoSuite.SIGNATURE_BYTES;

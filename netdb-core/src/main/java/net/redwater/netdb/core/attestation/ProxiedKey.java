@@ -48,13 +48,13 @@ final class ProxiedKey {
     private boolean isRetainedLonger(SignedRecord record, SignedRecord other) {
         NetworkParameters parameters = context.network().parameters();
         return isObsolete(other)
-                && !record.getHeader().isRetiredBy(other.getHeader().version())
+                && !record.getHeader().isRetiredBy(other.getHeader().rank())
                 && !parameters.isRetained(other.getHeader(), getWallMillis())
                 && parameters.isRetained(record.getHeader(), getWallMillis());
     }
 
     private boolean isObsolete(SignedRecord record) {
-        return context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), getWallMillis());
+        return context.network().parameters().isObsolete(record.getHeader(), getWallMillis());
     }
 
     private long getWallMillis() {

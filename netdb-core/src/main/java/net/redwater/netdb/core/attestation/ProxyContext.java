@@ -58,7 +58,7 @@ record ProxyContext(
     private boolean isCurrentRetirement(RoutingKey routingKey, SignedRecord record) {
         long nowMillis = environment.clock().getWallTimeMillis();
         long skewMillis = network.parameters().maxClockSkewMillis();
-        return network.parameters().isObsoleteDelegatedVersion(record.getHeader(), nowMillis)
+        return network.parameters().isObsolete(record.getHeader(), nowMillis)
                 && LongStream.of(nowMillis - 2 * skewMillis, nowMillis, nowMillis + 2 * skewMillis)
                         .anyMatch(
                                 timeMillis -> network.getRoutingKeyAt(environment.crypto(), record.getKey(), timeMillis)

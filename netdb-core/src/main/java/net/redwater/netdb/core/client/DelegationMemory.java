@@ -4,8 +4,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import net.redwater.netdb.core.client.VersionMemory.Index;
-import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
@@ -13,15 +14,18 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The version below which each identity refuses a service's delegations (R2). A retired key can sign new records until its
+ * The generation below which each identity refuses a service's delegations (R2). A retired key can sign new records until its
  * delegation expires, and no later record tells when that is. So entries have no time limit; only a full table evicts the least
  * recently used one. They are indexed and masked like those of {@link VersionMemory}, in the same table.
  */
-public final class DelegationMemory {
+final class DelegationMemory {
     static final int MAX_ENTRY_COUNT = 200_000;
 
-    /** A nonce and a version. */
+    /** A nonce, and a version that {@link TermRules#convertVersion} gives the generation. */
     static final int VALUE_BYTES = 2 * Long.BYTES;
+
+    /** No delegation was issued before this second, in 1978. Lower generations are those of restricted records of format 1. */
+    private static final long MIN_RETIRING_GENERATION = 1L << 28;
 
     private final Environment environment;
     private final int maxEntryCount;
@@ -34,14 +38,13 @@ public final class DelegationMemory {
         this.maxEntryCount = maxEntryCount;
     }
 
-    /** Returns the version below which {@code record} retires delegations, or 0 if it supersedes no delegation. */
-    public static long computeMinVersion(SignedRecord record) {
-        Delegation delegation = record.getHeader().delegation();
-        if (delegation != null) {
-            return delegation.getMinVersion();
+    /** Returns the version to store for a header of {@code rank}, or 0 if it retires no delegation. */
+    static long computeMinVersion(Rank rank, boolean isMasterKey) {
+        if (rank.generation() < MIN_RETIRING_GENERATION) {
+            return 0;
         }
-        long version = record.getHeader().version();
-        return Delegation.isRetiringVersion(version) ? version : 0;
+        // A row of VersionMemory without a term names no signer, so this version tells that it is the master key's.
+        return isMasterKey && !rank.hasTerm() ? rank.sequence() : TermRules.computeFirstVersion(rank.generation());
     }
 
     void loadEntry(Index index, byte[] value) {
@@ -50,7 +53,8 @@ public final class DelegationMemory {
 
     /** Returns whether the identity has seen a record that retires the key which signed {@code record}. */
     boolean isRetired(byte[] slotKey, SignedRecord record) {
-        return record.getHeader().delegation() != null && record.getHeader().isRetiredBy(getMinVersion(slotKey));
+        return record.getHeader().delegation() != null
+                && record.getHeader().isRetiredBy(TermRules.convertVersion(getMinVersion(slotKey)));
     }
 
     long getMinVersion(byte[] slotKey) {
@@ -59,10 +63,13 @@ public final class DelegationMemory {
 
     /** Durably retires the delegations that {@code record} supersedes. That takes one write per delegation. */
     void retireDelegations(byte[] slotKey, SignedRecord record, Storage.WriteCallback callback) {
-        retireDelegations(slotKey, computeMinVersion(record), callback);
+        retireDelegations(
+                slotKey,
+                computeMinVersion(record.getHeader().rank(), record.getHeader().delegation() == null),
+                callback);
     }
 
-    /** Durably retires the delegations whose ranges end below {@code minVersion}. */
+    /** Durably retires the delegations below the generation of {@code minVersion}. */
     void retireDelegations(byte[] slotKey, long minVersion, Storage.WriteCallback callback) {
         if (minVersion == 0) {
             callback.handleCompletion(true);

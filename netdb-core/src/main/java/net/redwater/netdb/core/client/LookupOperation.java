@@ -13,7 +13,6 @@ import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.BodyCodec;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -349,10 +348,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
         boolean isSeenVersionCovered = tally.hasObsoleteRecordFrom(seenVersion.stamp());
         if (seenVersion.isLive(context.environment().clock())) {
             // Had it been saved after the higher version's expiry, a confirmed read would have it.
-            // A millisecond version is rarely followed by a delegated one, so its absence more likely is a loss.
+            // A record without a generation rarely follows one that has one, so its absence more likely is a loss.
             return !(confirmed
                     && isSeenVersionCovered
-                    && Delegation.isDelegatedVersion(seenVersion.stamp().version()));
+                    && seenVersion.stamp().rank().generation() > 0);
         }
         // An expired version that no replica shows is no evidence against a live record. A retirement is.
         return tally.hasLiveRecord()

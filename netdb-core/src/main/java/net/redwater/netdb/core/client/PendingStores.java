@@ -10,36 +10,19 @@ import net.redwater.netdb.core.routing.RoutingKey;
 
 /** A router's stores in progress. The save of a version makes its signing key's earlier ones obsolete, so they share its attempts (O3). */
 final class PendingStores {
-    /** In the order of their versions. */
+    /** In the order of their ranks. */
     private final Map<RoutingKey, List<StoreOperation>> storesByRoutingKey = new HashMap<>();
 
-    /** The stores that wait for an earlier epoch. They send nothing, so they neither overtake nor delay another store. */
-    private final List<StoreOperation> deferredStores = new ArrayList<>();
-
-    void addDeferredStore(StoreOperation store) {
-        deferredStores.add(store);
-    }
-
-    /** Returns the deferred stores of lower versions under the routing key of {@code store}. */
-    List<StoreOperation> findDeferredPredecessors(StoreOperation store) {
-        return deferredStores.stream()
-                .filter(other -> other.getRoutingKey().equals(store.getRoutingKey())
-                        && other.hasSameSigner(store)
-                        && other.getVersion() < store.getVersion())
-                .toList();
-    }
-
     void addStore(StoreOperation store) {
-        deferredStores.remove(store);
+
         List<StoreOperation> stores =
                 storesByRoutingKey.computeIfAbsent(store.getRoutingKey(), unused -> new ArrayList<>(1));
         stores.add(store);
-        // The store of a later epoch may start after those of later versions.
-        stores.sort(Comparator.comparingLong(StoreOperation::getVersion));
+        stores.sort(Comparator.comparing(StoreOperation::getRank));
     }
 
     void removeStore(StoreOperation store) {
-        deferredStores.remove(store);
+
         storesByRoutingKey.computeIfPresent(store.getRoutingKey(), (unused, stores) -> {
             stores.remove(store);
             return stores.isEmpty() ? null : stores;
@@ -67,7 +50,7 @@ final class PendingStores {
 
     /** Returns whether the store of a later version is in progress. */
     boolean hasSuccessor(StoreOperation store) {
-        return findSiblings(store).stream().anyMatch(other -> other.getVersion() > store.getVersion());
+        return findSiblings(store).stream().anyMatch(other -> other.getRank().isAbove(store.getRank()));
     }
 
     /** Passes the stores of lower versions under the routing key of {@code store} to {@code action}, which may remove any. */

@@ -228,8 +228,7 @@ final class ProxiedLookup {
         // A proxy leaves out a record below the known one, and a service may resume below an obsolete version (R2).
         SignedRecord record = route.record();
         long nowMillis = context.environment().clock().getWallTimeMillis();
-        if (record != null
-                && context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), nowMillis)) {
+        if (record != null && context.network().parameters().isObsolete(record.getHeader(), nowMillis)) {
             route = new HotKeys.Route(route.proxies(), route.proxyCount(), route.windowMillis(), null);
         }
         return tally.getNewestStamp().isNewerThan(route.getKnownStamp())

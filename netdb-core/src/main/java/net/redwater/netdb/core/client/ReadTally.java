@@ -1,16 +1,13 @@
 package net.redwater.netdb.core.client;
 
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.LookupTarget;
-import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -39,10 +36,7 @@ final class ReadTally {
     private final ClientContext context;
     private final LookupTarget target;
     private final ReplicaReplies replies = new ReplicaReplies();
-    private @Nullable SignedRecord newestRecord;
-
-    /** Expired records in the delegations' range, below which the service may have resumed. Each attachment adds at most one. */
-    private final NavigableMap<VersionStamp, SignedRecord> obsoleteRecords = new TreeMap<>();
+    private final ShownRecords records;
 
     /** The wall time that chose the routing key, and that of the latest response. */
     private final long startWallMillis;
@@ -53,6 +47,7 @@ final class ReadTally {
         this.startWallMillis = startWallMillis;
         this.context = context;
         this.target = target;
+        records = new ShownRecords(context.network().parameters(), startWallMillis);
     }
 
     ReplicaReplies getReplies() {
@@ -62,29 +57,16 @@ final class ReadTally {
     /** Returns the newest authentic record received, which may have expired. */
     @Nullable
     SignedRecord getNewestRecord() {
-        if (obsoleteRecords.isEmpty()) {
-            return newestRecord;
-        }
-        // The rule is not transitive, so a lower record counts only if it supersedes each higher one.
-        NavigableMap<VersionStamp, SignedRecord> records = new TreeMap<>(obsoleteRecords);
-        if (newestRecord != null) {
-            records.put(newestRecord.getStamp(), newestRecord);
-        }
-        NetworkParameters parameters = context.network().parameters();
-        return records.values().stream()
-                .filter(record -> records.tailMap(record.getStamp(), false).values().stream()
-                        .allMatch(higher -> parameters.isNewer(record, higher, startWallMillis)))
-                .findFirst()
-                .orElseThrow();
+        return records.findNewestRecord();
     }
 
-    /** Returns whether a replica has shown an expired version in the delegations' range that is at least {@code stamp}. */
+    /** Returns whether a replica has shown an expired version that may yield, and is at least {@code stamp}. */
     boolean hasObsoleteRecordFrom(VersionStamp stamp) {
-        return obsoleteRecords.ceilingKey(stamp) != null;
+        return records.hasObsoleteRecordFrom(stamp);
     }
 
     VersionStamp getNewestStamp() {
-        return newestRecord == null ? VersionStamp.NONE : newestRecord.getStamp();
+        return records.getHighestStamp();
     }
 
     void recordResponse(Attempt attempt, Response response) {
@@ -228,7 +210,7 @@ final class ReadTally {
     }
 
     private boolean isBacked(DirectoryReply.Answer answer) {
-        return !answer.stamp().isNewerThan(getNewestStamp()) || obsoleteRecords.containsKey(answer.stamp());
+        return records.isBacked(answer.stamp());
     }
 
     /** Returns a number that grows with each replica that is heard for the first time, and with each answer that counts. */
@@ -268,11 +250,7 @@ final class ReadTally {
             return;
         }
         SignedRecord record = context.validateAttachment(target.getKey(), attachment);
-        if (context.network().parameters().isObsoleteDelegatedVersion(record.getHeader(), startWallMillis)) {
-            obsoleteRecords.put(record.getStamp(), record);
-        } else if (record.getStamp().isNewerThan(getNewestStamp())) {
-            newestRecord = record;
-        }
+        records.addRecord(record);
         if (claim.stamp().isNewerThan(record.getStamp())) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }

@@ -3,9 +3,11 @@ package net.redwater.netdb.core.client;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import net.redwater.netdb.core.directory.CompletionRules;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.ProofOfWork;
@@ -17,6 +19,7 @@ import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.PathDelay;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -24,10 +27,12 @@ import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
+import net.redwater.netdb.core.runtime.Cancellable;
+import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
-/** Saves one record under one routing key: asks every replica until the {@link WriteTally} allows a result. */
+/** Saves one record or claim under one routing key: asks every replica until the {@link WriteTally} allows a result. */
 public final class StoreOperation implements AttemptScheduler.Operation {
     /** Includes the time in which the pool notices that the response is late, and builds a second tunnel. */
     private static final long MIN_FAN_OUT_MILLIS = 900;
@@ -45,17 +50,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
 
     /** The publish that this store is a part of. */
     public interface Listener {
-        /** Reports a newer version that another host, or a forgotten run of this one, published, or a later one of this publisher. Returns whether that has ended this store. */
+        /** Reports a newer record or claim that another host, or a forgotten run of this one, signed, or a later one of this publisher. Returns whether that has ended this store. */
         boolean handleNewerRecord(SignedRecord newerRecord);
 
         /** Reports that honest replicas refuse the record as future-dated. Returns whether that has ended this store. */
         boolean handleFutureDate();
-
-        /** Reports that lookups under the routing key of {@code store} now find its record, or a later one of the publisher. */
-        void handleQuorum(StoreOperation store);
-
-        /** Reports that this store has a save, which it may still try to confirm. Returns whether that has ended this store. */
-        boolean handleSave();
 
         void handleResult(OperationResult result);
     }
@@ -69,7 +68,19 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     private final WriteTally tally;
     private final AttemptScheduler scheduler;
     private final WorkSolver solver;
+    /** The tunnels through which a claim got a response without replies. */
+    private final Set<Tunnel> emptyTunnels = new HashSet<>();
+
     private int responseCount;
+
+    /** The tunnel of the first attempt, if it is not the pool's choice; later that of the response which made the strongest quorum. */
+    private @Nullable Tunnel provenTunnel;
+
+    /** From this monotonic time on, a claim takes any quorum, so that its store has time. */
+    private long claimCutoffMillis;
+
+    private Cancellable claimTimer = Cancellable.NONE;
+
     private long maxConfirmationCount;
 
     /** The strongest quorum that has existed at any time. Confirmations expire, but a save does not. */
@@ -78,21 +89,24 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     /** The record that this quorum holds: {@code record}, or that of a later store of the publisher. */
     private SignedRecord storedRecord;
 
-    /** The result of a later version's store that has ended while this one was deferred. */
-    private @Nullable OperationResult successorSave;
-
     /** The monotonic time until which the first attempt's response is expected. */
     private long firstResponseDueMillis = Long.MIN_VALUE;
 
-    /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. */
+    /** {@code backoff} spaces the attempts. It outlasts the store, so that a publisher's attempts get rarer in an outage. {@code shownRecords} gets the records of a claim's grants. */
     public StoreOperation(
-            ClientContext context, Backoff backoff, RoutingKey routingKey, SignedRecord record, Listener listener) {
-        pendingStores = context.pendingStores();
+            ClientContext context,
+            Backoff backoff,
+            RoutingKey routingKey,
+            SignedRecord record,
+            ShownRecords shownRecords,
+            Listener listener) {
+        // No claim completes another.
+        pendingStores = record.isClaim() ? new PendingStores() : context.pendingStores();
         this.context = context;
         this.routingKey = routingKey;
         this.record = record;
         this.listener = listener;
-        tally = new WriteTally(context, routingKey, record, replies);
+        tally = new WriteTally(context, routingKey, record, replies, shownRecords);
         storedRecord = record;
         WorkBudget budget = context.workBudget();
         AttemptScheduler.Settings settings = new AttemptScheduler.Settings(
@@ -104,22 +118,25 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
     }
 
-    /** Lets a later version's save count for this store before its start. The replicas would then refuse this version. */
-    public void defer() {
-        pendingStores.addDeferredStore(this);
-    }
-
-    public void start(long deadlineMillis) {
+    /** The first attempt takes {@code preferredTunnel} if the pool still offers it. */
+    public void start(long deadlineMillis, @Nullable Tunnel preferredTunnel) {
+        provenTunnel = preferredTunnel;
         pendingStores.addStore(this);
-        if (successorSave == null) {
-            scheduler.start(deadlineMillis);
-        } else {
-            finish(successorSave);
+        if (record.isClaim()) {
+            long delayMillis = (deadlineMillis - context.getMonotonicMillis()) / 2;
+            claimCutoffMillis = context.getMonotonicMillis() + delayMillis;
+            claimTimer = context.schedule(delayMillis, () -> {
+                if (strength != WriteTally.Strength.NONE) {
+                    finish(createResult());
+                }
+            });
         }
+        scheduler.start(deadlineMillis);
     }
 
     public void cancel() {
         pendingStores.removeStore(this);
+        claimTimer.cancel();
         scheduler.stop();
         solver.stop();
     }
@@ -143,12 +160,16 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         return context.lane().isCongested() ? responseCount : scheduler.getAttemptCount();
     }
 
-    long getVersion() {
-        return record.getHeader().version();
+    Rank getRank() {
+        return record.getHeader().rank();
     }
 
     public boolean hasSave() {
         return strength.compareTo(WriteTally.Strength.SAVE) >= 0;
+    }
+
+    public @Nullable Tunnel findProvenTunnel() {
+        return provenTunnel;
     }
 
     public boolean hasClosestSave() {
@@ -171,6 +192,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     @Override
+    public boolean prefersTunnel(Tunnel tunnel) {
+        return scheduler.getAttemptCount() == 0 && tunnel.equals(provenTunnel);
+    }
+
+    @Override
     public @Nullable Request createRequest(Attempt attempt) {
         // Every attempt asks every replica, because earlier confirmations may be too old by the time it ends.
         List<Contact> targets = ReplicaGroups.findMembers(context.membership().getWriteTables(), routingKey).stream()
@@ -184,7 +210,8 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         // Uploads to all replicas bypass one that does not flood, but in an overload the last relay cannot afford them.
         boolean refused = solver.getQuery().workNonce() != 0
                 || getGroups().senior().stream().anyMatch(replies::isBusy);
-        boolean uploadToAll = responseCount > 0 && !refused;
+        // A claim is small enough to afford that at once.
+        boolean uploadToAll = (responseCount > 0 || record.isClaim()) && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         getFanOutMillis(attempt)
                 .ifPresent(fanOutMillis ->
@@ -194,19 +221,28 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 ? Request.MAX_TIMEOUT_MILLIS
                 : StoreQuery.ATTEMPT_MILLIS - ATTEMPT_MARGIN_MILLIS - roundTripMillis;
         long timeoutMillis = Math.max(
-                uploadToAll ? UPLOAD_FAN_OUT_TIMEOUT_MILLIS : FLOOD_FAN_OUT_TIMEOUT_MILLIS,
+                uploadToAll && !awaitsAttachment(targets)
+                        ? UPLOAD_FAN_OUT_TIMEOUT_MILLIS
+                        : FLOOD_FAN_OUT_TIMEOUT_MILLIS,
                 Math.min(roundTripMillis, maxTimeoutMillis));
         return new Request(
                 uploadToAll
-                        ? Request.Target.createAll(targets, encodeQuery(Delivery.UPLOAD_ONLY))
+                        ? targets.stream()
+                                .map(replica -> createTarget(replica, Delivery.UPLOAD_ONLY))
+                                .toList()
                         : createFloodTargets(targets),
-                responseCount >= 2
+                responseCount >= 2 || tally.isProvisional(getGroups())
                         ? List.of()
                         : CompletionRules.create(targets, tally.getConfirmedQuorums(), member -> false),
                 attempt.index() == 0 ? 1 : Request.MAX_ATTACHMENTS,
                 record.getBytes(),
                 uploadToAll,
                 (int) timeoutMillis);
+    }
+
+    /** A claim whose replicas have begun to grant it may need the time for a pull of their record too. */
+    private boolean awaitsAttachment(List<Contact> targets) {
+        return record.isClaim() && targets.stream().anyMatch(replica -> replies.findReply(replica) != null);
     }
 
     /** Draws the candidates for the flood from both groups, so that Sybils in one of them cannot be all candidates. */
@@ -221,16 +257,16 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 candidates.add(remaining.remove(context.environment().random().nextInt(remaining.size())));
             }
         }
-        byte[] candidatePayload = encodeQuery(Delivery.UPLOAD_AND_FLOOD);
-        byte[] otherPayload = encodeQuery(Delivery.AWAIT_FLOOD);
+
         return replicas.stream()
-                .map(replica -> new Request.Target(
-                        replica, candidates.contains(replica) ? candidatePayload : otherPayload, false))
+                .map(replica -> createTarget(
+                        replica, candidates.contains(replica) ? Delivery.UPLOAD_AND_FLOOD : Delivery.AWAIT_FLOOD))
                 .toList();
     }
 
-    private byte[] encodeQuery(Delivery delivery) {
-        return solver.getQuery().withDelivery(delivery).encode(RequestType.STORE);
+    private Request.Target createTarget(Contact replica, Delivery delivery) {
+        StoreQuery query = solver.getQuery().withDelivery(delivery).withKnownStamp(tally.getKnownStamp(replica));
+        return new Request.Target(replica, query.encode(RequestType.STORE), false);
     }
 
     /** Only the first attempt is hedged. */
@@ -246,7 +282,10 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     public boolean handleResponse(Attempt attempt, Response response) {
         responseCount++;
         replies.recordResponse(attempt, response);
-        SignedRecord newerRecord = tally.findNewerRecord(response);
+        SignedRecord newerRecord = tally.readAttachments(response);
+        WriteTally.Strength responseStrength = tally.getStrength();
+        provenTunnel = responseStrength.compareTo(strength) > 0 ? attempt.tunnel() : provenTunnel;
+        recordQuorum(responseStrength, record);
         boolean isFutureDated = replies.findRejectedResult(getGroups().senior())
                 .filter(rejected -> rejected.reason() == RejectionReason.FUTURE_DATED)
                 .isPresent();
@@ -255,12 +294,9 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 : isFutureDated && listener.handleFutureDate()) {
             return true;
         }
-        recordQuorum(tally.getStrength(), record);
         // Their deadlines may come while this store waits for another tunnel.
         pendingStores.forEachPredecessor(this, store -> store.recordQuorum(strength, storedRecord));
-        if (hasSave() && listener.handleSave()) {
-            return true;
-        }
+
         // Weaker quorums wait for more tunnels, so that no hostile last relay can choose the replicas (R6).
         boolean sufficient = switch (strength) {
             case CONFIRMED_SAVE -> true;
@@ -270,7 +306,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
             case SENIORS_ONLY, NONE ->
                 tally.haveAllRejected(getGroups()) && !(isFutureDated && pendingStores.hasSuccessor(this));
         };
-        if (sufficient) {
+        if ((record.isClaim() && strength != WriteTally.Strength.NONE) ? isClaimSufficient(sufficient) : sufficient) {
             finish(createResult());
             return true;
         }
@@ -279,7 +315,17 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         maxConfirmationCount = Math.max(
                 previousCount,
                 getGroups().getMembers().stream().filter(tally::hasConfirmed).count());
-        return maxConfirmationCount > previousCount && !solver.isSolving();
+        // A claim leaves its store time only if it passes faulty last relays without a backoff.
+        boolean isNewTunnelEmpty =
+                record.isClaim() && response.replies().isEmpty() && emptyTunnels.add(attempt.tunnel());
+        return (maxConfirmationCount > previousCount || isNewTunnelEmpty) && !solver.isSolving();
+    }
+
+    /** Sybils in the closest group must not keep a host from signing, and the seniors' part of a confirmed save intersects every save. */
+    private boolean isClaimSufficient(boolean isSaveSufficient) {
+        return context.getMonotonicMillis() >= claimCutoffMillis
+                || ((isSaveSufficient || (tally.hasSeniorSave() && scheduler.hasSecondTunnelResponded()))
+                        && (!tally.isProvisional(getGroups()) || scheduler.haveAllTunnelsResponded()));
     }
 
     /** An attempt that is paid for with work does not add to the overload. */
@@ -299,11 +345,13 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         if (quorumStrength.compareTo(strength) > 0) {
             strength = quorumStrength;
             storedRecord = quorumRecord;
-            listener.handleQuorum(this);
         }
     }
 
     private OperationResult createResult() {
+        if (record.isClaim() && strength != WriteTally.Strength.NONE) {
+            return new OperationResult.Saved(record, strength == WriteTally.Strength.CONFIRMED_SAVE);
+        }
         Optional<OperationResult> busyResult = tally.isClosestGroupBusy() ? findBusyResult() : Optional.empty();
         return switch (strength) {
             case CONFIRMED_SAVE -> new OperationResult.Saved(storedRecord, true);
@@ -353,7 +401,8 @@ public final class StoreOperation implements AttemptScheduler.Operation {
             if (busy.isSpacePrice()) {
                 return Math.max(busy.priceBits(), WorkSolver.MAX_OVERPAID_BITS - 1);
             }
-            return busy.priceBits() <= context.workBudget().getMaxBits(routingKey)
+            return busy.priceBits()
+                            <= context.workBudget().getMaxBits(solver.getQuery().getRecordKey())
                     ? busy.priceBits()
                     : Integer.MAX_VALUE;
         }
@@ -366,13 +415,15 @@ public final class StoreOperation implements AttemptScheduler.Operation {
 
     private void finish(OperationResult result) {
         if (result instanceof OperationResult.Saved) {
-            pendingStores.findDeferredPredecessors(this).forEach(store -> store.successorSave = result);
+
             pendingStores.forEachPredecessor(
                     this,
                     store -> store.finish(store.strength.compareTo(strength) > 0 ? store.createResult() : result));
         }
         cancel();
-        context.workBudget().recordResult(routingKey, result);
+        if (!(record.isClaim() && result instanceof OperationResult.Saved)) {
+            context.workBudget().recordResult(solver.getQuery().getRecordKey(), result);
+        }
         listener.handleResult(result);
     }
 }

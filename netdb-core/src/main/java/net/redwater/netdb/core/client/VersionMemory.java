@@ -3,12 +3,13 @@ package net.redwater.netdb.core.client;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.record.VersionTerms;
 import net.redwater.netdb.core.runtime.Clock;
@@ -16,6 +17,7 @@ import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class VersionMemory {
     private static final int INDEX_BYTES = 2 * Long.BYTES;
 
-    /** A nonce and a {@link SeenVersion}. The resume expiry follows only if it is later than the version's own. */
-    private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.BYTES;
+    /** A nonce and a {@link SeenVersion} without a term. The resume expiry follows only if it is later than the version's own. */
+    private static final int VALUE_BYTES = 2 * Long.BYTES + VersionStamp.MIN_BYTES;
+
+    /** The same with a term, whose stamp is followed by whether a delegated key has signed it, and by zeros. */
+    private static final int TERM_VALUE_BYTES = 6 * Long.BYTES;
 
     /** A version, and the wall time until which a lookup can return it; for a withdrawal that is its negated expiry, or 0 if unknown. */
     public record SeenVersion(VersionStamp stamp, long liveUntilMillis) {
@@ -90,7 +95,10 @@ public final class VersionMemory {
 
     private void loadEntry(byte[] key, byte[] value) {
         int valueLength = VersionTable.getValueLength(value);
-        if (key.length == INDEX_BYTES && (valueLength == VALUE_BYTES || valueLength == VALUE_BYTES + Long.BYTES)) {
+        if (key.length == INDEX_BYTES
+                && valueLength % Long.BYTES == 0
+                && valueLength >= VALUE_BYTES
+                && valueLength <= TERM_VALUE_BYTES + Long.BYTES) {
             table.loadEntry(Index.decode(key), value);
         } else if (key.length == INDEX_BYTES && value.length == DelegationMemory.VALUE_BYTES) {
             delegations.loadEntry(Index.decode(key), value);
@@ -118,17 +126,32 @@ public final class VersionMemory {
         }
 
         public SeenVersion getHighestVersion() {
-            byte[] value = table.findValue(index);
-            if (value == null) {
-                return SeenVersion.NONE;
-            }
-            ByteReader reader = new ByteReader(applyMask(environment.crypto(), slotKey, value)).skip(Long.BYTES);
-            return new SeenVersion(VersionStamp.read(reader), reader.readLong());
+            return readRow().version();
         }
 
-        /** Returns the highest version, or else one that has retired delegations, which has no time limit. */
-        public long getVersionFloor() {
-            return Math.max(getHighestVersion().stamp().version(), delegations.getMinVersion(slotKey));
+        private Row readRow() {
+            byte[] value = table.findValue(index);
+            if (value == null) {
+                return Row.NONE;
+            }
+            try {
+                return Row.decode(applyMask(environment.crypto(), slotKey, value));
+            } catch (MalformedMessageException exception) {
+                // The version in a damaged row is lost.
+                return Row.NONE;
+            }
+        }
+
+        /** Returns the highest generation that the identity has seen, which has no time limit. */
+        public long getHighestGeneration() {
+            return Math.max(
+                    getHighestVersion().stamp().rank().generation(),
+                    TermRules.convertVersion(delegations.getMinVersion(slotKey)).generation());
+        }
+
+        /** Remembers only that {@code header}, which may be a claim, retires the delegations before its generation. */
+        public void saveGeneration(SignedRecord header) {
+            retireDelegations(header, Storage.WriteCallback.NONE);
         }
 
         /** Makes {@code record}, which must not be older than the highest version, the durable highest version. Needs {@link #hasCapacity}. */
@@ -144,8 +167,11 @@ public final class VersionMemory {
             retireDelegations(record, outcomeCollector);
             RecordHeader header = record.getHeader();
             long resumeExpiryMillis =
-                    parameters.computeResumeExpiryMillis(header, getResumeExpiryMillis(), environment.clock());
-            saveStamp(SeenVersion.of(record), resumeExpiryMillis, header.type(), outcomeCollector);
+                    parameters.computeResumeExpiryMillis(header, readRow().resumeExpiryMillis(), environment.clock());
+            saveRow(
+                    new Row(SeenVersion.of(record), header.delegation() != null, resumeExpiryMillis),
+                    header.type(),
+                    outcomeCollector);
         }
 
         /**
@@ -157,9 +183,8 @@ public final class VersionMemory {
             RecordType type = record.getHeader().type();
             retireDelegations(record, Storage.WriteCallback.NONE);
             if (seen.isExpiryUnknown() && SeenVersion.of(record).isLive(environment.clock()) && !isRetired(record)) {
-                saveStamp(
-                        new SeenVersion(seen.stamp(), getMaxExpiryMillis(seen, type)),
-                        0,
+                saveRow(
+                        new Row(new SeenVersion(seen.stamp(), getMaxExpiryMillis(seen, type)), false, 0),
                         type,
                         Storage.WriteCallback.NONE);
             }
@@ -169,8 +194,9 @@ public final class VersionMemory {
          * Returns whether the highest version supersedes {@code record}, as in {@link NetworkParameters#isNewer}. An obsolete version
          * stays superseded by the lower one that has resumed after it, because saving it again would admit that one's predecessors.
          */
-        boolean isSuperseded(SignedRecord record) {
-            SeenVersion seen = getHighestVersion();
+        public boolean isSuperseded(SignedRecord record) {
+            Row row = readRow();
+            SeenVersion seen = row.version();
             RecordType type = record.getHeader().type();
             VersionTerms terms = VersionTerms.of(record.getHeader());
             Clock clock = environment.clock();
@@ -179,38 +205,24 @@ public final class VersionMemory {
                 // A forward step of most clocks may be undone, or may have corrected the time that dated the highest
                 // version.
                 long advanceMillis = Math.max(0, clock.getRecentAdjustmentMillis(parameters.getRetentionMillis(type)));
-                VersionTerms seenTerms = getMaxTerms(seen, type);
-                long expiryMillis = Math.max(seenTerms.expiresAtMillis(), getResumeExpiryMillis()) + advanceMillis;
+                VersionTerms seenTerms = getMaxTerms(row, type);
+                long expiryMillis = Math.max(seenTerms.expiresAtMillis(), row.resumeExpiryMillis()) + advanceMillis;
                 return !parameters.isResumedAfter(terms, seenTerms.withExpiry(expiryMillis), wallTimeMillis);
             }
             return terms.isObsolete(wallTimeMillis)
                     && !seen.stamp().equals(record.getStamp())
                     && !seen.isExpiryUnknown()
-                    && parameters.isResumedAfter(getMaxTerms(seen, type), terms, wallTimeMillis);
+                    && parameters.isResumedAfter(getMaxTerms(row, type), terms, wallTimeMillis);
         }
 
-        /** Returns the result of {@link NetworkParameters#computeResumeExpiryMillis} for the highest version, or 0. */
-        private long getResumeExpiryMillis() {
-            byte[] value = table.findValue(index);
-            if (value == null) {
-                return 0;
-            }
-            applyMask(environment.crypto(), slotKey, value);
-            return Math.abs(
-                    new ByteReader(value).skip(value.length - Long.BYTES).readLong());
-        }
-
-        /** A row has no publish time and no signer. Their upper bounds can only make the identity refuse more. */
-        private VersionTerms getMaxTerms(SeenVersion seen, RecordType type) {
-            long version = seen.stamp().version();
-            long expiryMillis = getMaxExpiryMillis(seen, type);
-            // A master key's version in the delegations' range raises the minimum version to itself.
-            boolean isDelegated = Delegation.isRetiringVersion(version) && version > delegations.getMinVersion(slotKey);
-            return new VersionTerms(
-                    version,
-                    expiryMillis,
-                    expiryMillis,
-                    isDelegated ? Delegation.getRangeEnd(version) : RecordHeader.MAX_INTEGER);
+        /** A row has no publish time, and without a term no signer. Their upper bounds can only make the identity refuse more. */
+        private VersionTerms getMaxTerms(Row row, RecordType type) {
+            Rank rank = row.version().stamp().rank();
+            long expiryMillis = getMaxExpiryMillis(row.version(), type);
+            boolean isDelegated = rank.hasTerm()
+                    ? row.isDelegated()
+                    : DelegationMemory.computeMinVersion(rank, true) > delegations.getMinVersion(slotKey);
+            return new VersionTerms(rank, expiryMillis, expiryMillis, !isDelegated);
         }
 
         /** A version of unknown expiry was accepted before the rows were loaded, and was then dated at most a skew ahead. */
@@ -225,32 +237,64 @@ public final class VersionMemory {
 
         /** Includes the highest version, whose row may be older than {@link DelegationMemory}. */
         private void retireDelegations(SignedRecord record, Storage.WriteCallback callback) {
-            long seenVersion = getHighestVersion().stamp().version();
-            long seenMinVersion = Delegation.isRetiringVersion(seenVersion) ? Delegation.getRangeStart(seenVersion) : 0;
+            RecordHeader header = record.getHeader();
             delegations.retireDelegations(
-                    slotKey, Math.max(seenMinVersion, DelegationMemory.computeMinVersion(record)), callback);
+                    slotKey,
+                    Math.max(
+                            DelegationMemory.computeMinVersion(
+                                    getHighestVersion().stamp().rank(), false),
+                            DelegationMemory.computeMinVersion(header.rank(), header.delegation() == null)),
+                    callback);
         }
 
         /** Returns whether the identity has seen a later delegation than that of {@code record}, however long ago. */
-        boolean isRetired(SignedRecord record) {
+        public boolean isRetired(SignedRecord record) {
             return delegations.isRetired(slotKey, record);
         }
 
-        private void saveStamp(
-                SeenVersion version, long resumeExpiryMillis, RecordType type, Storage.WriteCallback callback) {
-            if (table.isDurable(index) && getHighestVersion().equals(version)) {
+        private void saveRow(Row row, RecordType type, Storage.WriteCallback callback) {
+            if (table.isDurable(index) && getHighestVersion().equals(row.version())) {
                 callback.handleCompletion(true);
             } else {
-                ByteWriter writer = new ByteWriter(VALUE_BYTES)
-                        .writeLong(environment.random().nextLong());
-                version.stamp().write(writer);
-                writer.writeLong(version.liveUntilMillis());
-                if (resumeExpiryMillis > Math.abs(version.liveUntilMillis())) {
-                    writer.writeLong(resumeExpiryMillis);
-                }
-                byte[] value = applyMask(environment.crypto(), slotKey, writer.toByteArray());
+                byte[] value = applyMask(
+                        environment.crypto(),
+                        slotKey,
+                        row.encode(environment.random().nextLong()));
                 table.putValue(index, identity, value, parameters.getRetentionMillis(type), callback);
             }
+        }
+    }
+
+    /** {@code resumeExpiryMillis} is the result of {@link NetworkParameters#computeResumeExpiryMillis}. */
+    private record Row(SeenVersion version, boolean isDelegated, long resumeExpiryMillis) {
+        static final Row NONE = new Row(SeenVersion.NONE, false, 0);
+
+        static Row decode(byte[] value) {
+            ByteReader reader = new ByteReader(value).skip(Long.BYTES);
+            VersionStamp stamp = VersionStamp.read(reader);
+            boolean isDelegated = stamp.rank().hasTerm() && reader.readBoolean();
+            if (stamp.rank().hasTerm()) {
+                reader.skip(TERM_VALUE_BYTES - Long.BYTES - reader.getPosition());
+            }
+            long liveUntilMillis = reader.readLong();
+            return new Row(
+                    new SeenVersion(stamp, liveUntilMillis),
+                    isDelegated,
+                    Math.abs(reader.getRemaining() == 0 ? liveUntilMillis : reader.readLong()));
+        }
+
+        byte[] encode(long nonce) {
+            ByteWriter writer = new ByteWriter(TERM_VALUE_BYTES).writeLong(nonce);
+            version.stamp().write(writer);
+            if (version.stamp().rank().hasTerm()) {
+                writer.writeBoolean(isDelegated);
+                writer.writeBytes(new byte[TERM_VALUE_BYTES - Long.BYTES - writer.getLength()]);
+            }
+            writer.writeLong(version.liveUntilMillis());
+            if (resumeExpiryMillis > Math.abs(version.liveUntilMillis())) {
+                writer.writeLong(resumeExpiryMillis);
+            }
+            return writer.toByteArray();
         }
     }
 

@@ -10,6 +10,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Quorum;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -18,7 +19,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the confirmations of one store by {@link QuorumPolicy}, in every table that a reader may be using (R8). They are
+ * Counts the confirmations of one store, or the grants of one claim, by {@link QuorumPolicy}, in every table that a reader may be using (R8). They are
  * authenticated replies to the publisher, which therefore need not believe any floodfill about another.
  */
 final class WriteTally {
@@ -38,8 +39,15 @@ final class WriteTally {
     private final RoutingKey routingKey;
     private final SignedRecord record;
     private final ReplicaReplies replies;
+    private final ShownRecords shownRecords;
 
-    WriteTally(ClientContext context, RoutingKey routingKey, SignedRecord record, ReplicaReplies replies) {
+    WriteTally(
+            ClientContext context,
+            RoutingKey routingKey,
+            SignedRecord record,
+            ReplicaReplies replies,
+            ShownRecords shownRecords) {
+        this.shownRecords = shownRecords;
         this.context = context;
         this.routingKey = routingKey;
         this.record = record;
@@ -47,7 +55,8 @@ final class WriteTally {
     }
 
     List<Quorum> getConfirmedQuorums() {
-        return getQuorums(QuorumPolicy::getConfirmedSaveQuorums);
+        return getQuorums(
+                record.isClaim() ? QuorumPolicy::getConfirmedClaimQuorums : QuorumPolicy::getConfirmedSaveQuorums);
     }
 
     /** The two kinds of confirmation make no quorum together: a catch-up may lie between a slow one and a prompt one. */
@@ -91,31 +100,66 @@ final class WriteTally {
     private boolean hasConfirmedWithoutCatchUp(Contact replica) {
         return replies.findReply(replica) instanceof DirectoryReply.Stored stored
                 && !stored.afterCatchUp()
+                && shownRecords.isBacked(stored.shownStamp())
                 && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica)
                         <= StoreQuery.SLOW_ATTEMPT_MILLIS;
     }
 
     /** A refusal never counts: most come without their record, which may be another host's or an expired one. */
     private boolean hasConfirmedPromptly(Contact replica) {
-        return replies.findReply(replica) instanceof DirectoryReply.Stored
+        return replies.findReply(replica) instanceof DirectoryReply.Stored stored
+                && shownRecords.isBacked(stored.shownStamp())
                 && context.getMonotonicMillis() - replies.getAttemptStartMillis(replica) <= StoreQuery.ATTEMPT_MILLIS;
     }
 
-    /** A claim of a newer version, or of another record of this one, counts only with the owner's signature (R1). */
+    /** Returns whether the seniors' part of a confirmed save holds, which intersects every save. */
+    boolean hasSeniorSave() {
+        List<Quorum> quorums = getQuorums(QuorumPolicy::getSeniorSaveQuorums);
+        return Quorum.areMet(quorums, this::hasConfirmedPromptly)
+                || Quorum.areMet(quorums, this::hasConfirmedWithoutCatchUp);
+    }
+
+    /** Returns whether more replicas than may lie have provisional grants, and another is missing, which may prove a rollback (R7). */
+    boolean isProvisional(ReplicaGroups groups) {
+        Predicate<Contact> isProvisional =
+                member -> replies.findReply(member) instanceof DirectoryReply.Stored stored && stored.provisional();
+        return (QuorumPolicy.getHonestQuorum(groups.closest()).isMet(isProvisional)
+                        || QuorumPolicy.getHonestQuorum(groups.senior()).isMet(isProvisional))
+                && !groups.getMembers().stream().allMatch(this::hasConfirmed);
+    }
+
+    /** Returns the stamp above which the grant of {@code replica} should have its record attached. */
+    VersionStamp getKnownStamp(Contact replica) {
+        return replies.findReply(replica) instanceof DirectoryReply.Stored stored
+                        && shownRecords.isBacked(stored.shownStamp())
+                ? Collections.max(List.of(stored.shownStamp(), shownRecords.getHighestStamp()))
+                : shownRecords.getHighestStamp();
+    }
+
+    /**
+     * Keeps the records of the grants in {@code response}, and returns the highest header of its refusals. A newer or tied header counts only
+     * with the owner's signature (R1).
+     */
     @Nullable
-    SignedRecord findNewerRecord(Response response) {
+    SignedRecord readAttachments(Response response) {
         SignedRecord newest = record;
         for (Response.Reply reply : response.replies()) {
-            if (reply.attachment() == null || !claimsNewerVersion(reply.floodfill())) {
+            boolean isGrant =
+                    record.isClaim() && DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Stored;
+            if (reply.attachment() == null || !(isGrant || claimsNewerVersion(reply.floodfill()))) {
                 continue;
             }
             try {
-                SignedRecord proof = context.validateAttachment(record.getKey(), reply.attachment());
-                newest = proof.getStamp().isNewerOrTied(record.getStamp())
-                                && proof.getStamp().version()
-                                        >= newest.getStamp().version()
-                        ? proof
-                        : newest;
+                SignedRecord header = context.validator().validateShownHeader(reply.attachment());
+                if (!header.getKey().equals(record.getKey()) || (isGrant && header.isClaim())) {
+                    throw new InvalidRecordException(RejectionReason.WRONG_KEY);
+                }
+                if (isGrant) {
+                    shownRecords.addRecord(header);
+                } else if (header.getStamp().isNewerOrTied(newest.getStamp())
+                        && !header.getStamp().equals(record.getStamp())) {
+                    newest = header;
+                }
             } catch (InvalidRecordException exception) {
                 replies.recordInvalidAttachment(reply.floodfill(), exception.getReason());
             }

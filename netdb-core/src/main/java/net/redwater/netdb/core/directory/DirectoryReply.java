@@ -17,7 +17,7 @@ public sealed interface DirectoryReply {
             ByteReader reader = new ByteReader(payload);
             int code = reader.readU8();
             DirectoryReply reply = switch (code) {
-                case Stored.CODE -> new Stored(reader.readBoolean());
+                case Stored.CODE -> Stored.read(reader);
                 case NotReady.CODE -> new NotReady();
                 case Busy.CODE -> new Busy(reader.readU16(), reader.readU8(), reader.readBoolean());
                 case Rejected.CODE -> new Rejected(RejectionReason.read(reader));
@@ -82,9 +82,13 @@ public sealed interface DirectoryReply {
 
         /** Reads what {@link #writeFixedSize} wrote. */
         public static Answer readFixedSize(ByteReader reader) {
+            int code = reader.readU8();
+            ByteWriter fields = new ByteWriter().writeU16(reader.readU16());
+            VersionStamp.read(reader).write(fields);
             return read(
-                    reader.readU8(),
-                    new ByteReader(reader.readBytes(HEADER_BYTES - 1 + VersionStamp.BYTES + Referral.BYTES)));
+                    code,
+                    new ByteReader(
+                            fields.writeBytes(reader.readBytes(Referral.BYTES)).toByteArray()));
         }
 
         private static Answer read(int code, ByteReader reader) {
@@ -93,7 +97,7 @@ public sealed interface DirectoryReply {
             }
             int header = (code & ~ALL_TYPES_FLAG) << Short.SIZE | reader.readU16();
             return new Answer(
-                    reader.getRemaining() < VersionStamp.BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
+                    reader.getRemaining() < VersionStamp.MIN_BYTES ? VersionStamp.NONE : VersionStamp.read(reader),
                     header >> TIME_BITS,
                     (code & ALL_TYPES_FLAG) == 0,
                     reader.getRemaining() % HotKeyList.ENTRY_BYTES == Referral.BYTES
@@ -144,7 +148,7 @@ public sealed interface DirectoryReply {
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = new ByteWriter(HEADER_BYTES + VersionStamp.BYTES);
+            ByteWriter writer = new ByteWriter(HEADER_BYTES + VersionStamp.MAX_BYTES);
             writeHeader(provisional ? writer.writeU8(PROVISIONAL_CODE) : writer);
             // Most lookups ask for missing keys, and without stamps their response fits a smaller cell.
             if (!stamp.equals(VersionStamp.NONE)) {
@@ -158,16 +162,38 @@ public sealed interface DirectoryReply {
     }
 
     /**
-     * The version in the store query is on the replica's disk.
+     * The header in the store query is on the replica's disk, and passes its fence. For a claim this is a <b>grant</b>.
      *
      * @param afterCatchUp whether a peer's catch-up may have read the replica within {@link StoreQuery#SLOW_ATTEMPT_MILLIS}
+     * @param shownStamp in a grant, that of the record with which the replica would answer a lookup
+     * @param provisional in a grant, as in that answer
      */
-    record Stored(boolean afterCatchUp) implements DirectoryReply {
+    record Stored(boolean afterCatchUp, VersionStamp shownStamp, boolean provisional) implements DirectoryReply {
         private static final int CODE = 3;
+        private static final int AFTER_CATCH_UP_FLAG = 1;
+        private static final int PROVISIONAL_FLAG = 2;
+
+        public Stored(boolean afterCatchUp) {
+            this(afterCatchUp, VersionStamp.NONE, false);
+        }
+
+        private static Stored read(ByteReader reader) {
+            int flags = reader.readBoundedU8("flags", AFTER_CATCH_UP_FLAG | PROVISIONAL_FLAG);
+            return new Stored(
+                    (flags & AFTER_CATCH_UP_FLAG) != 0,
+                    reader.getRemaining() == 0 ? VersionStamp.NONE : VersionStamp.read(reader),
+                    (flags & PROVISIONAL_FLAG) != 0);
+        }
 
         @Override
         public byte[] encode() {
-            return new ByteWriter(2).writeU8(CODE).writeBoolean(afterCatchUp).toByteArray();
+            ByteWriter writer = new ByteWriter(2)
+                    .writeU8(CODE)
+                    .writeU8((afterCatchUp ? AFTER_CATCH_UP_FLAG : 0) | (provisional ? PROVISIONAL_FLAG : 0));
+            if (!shownStamp.equals(VersionStamp.NONE)) {
+                shownStamp.write(writer);
+            }
+            return writer.toByteArray();
         }
     }
 
@@ -205,7 +231,7 @@ public sealed interface DirectoryReply {
         }
     }
 
-    /** The record is invalid. With {@link RejectionReason#ROLLED_BACK}, the newer record is attached as proof. */
+    /** The record is invalid. With {@link RejectionReason#ROLLED_BACK}, the newer record or claim is attached as proof. */
     record Rejected(RejectionReason reason) implements DirectoryReply {
         private static final int CODE = 6;
 

@@ -4,14 +4,17 @@ import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 
 /**
- * Asks a replica to reply once it holds the version {@code stamp} durably.
+ * Asks a replica to reply once it holds the record or the claim of {@code stamp} durably.
  *
  * @param workNonce the solution of a {@link ProofOfWork}, or 0 for none, which is not encoded
+ * @param knownStamp the grant of a claim has the replica's record attached if that is newer
  */
-public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNonce, Delivery delivery) {
+public record StoreQuery(
+        RoutingKey routingKey, VersionStamp stamp, long workNonce, Delivery delivery, VersionStamp knownStamp) {
     /**
      * How long after its query a confirmation counts toward a quorum (R4). A floodfill that may have lost data waits
      * this long before it reconciles, so that every store that counted its confirmation has finished (R7).
@@ -20,6 +23,9 @@ public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNon
 
     /** How long confirmations count if none of their replicas has served a catch-up in this time before its own (R4). */
     public static final int SLOW_ATTEMPT_MILLIS = 10_000;
+
+    /** In the delivery byte: the known stamp follows. */
+    private static final int KNOWN_STAMP_FLAG = 4;
 
     /** How a replica that lacks the version gets the record. */
     public enum Delivery {
@@ -46,18 +52,41 @@ public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNon
         this(routingKey, stamp, workNonce, Delivery.UPLOAD_AND_FLOOD);
     }
 
+    public StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNonce, Delivery delivery) {
+        this(routingKey, stamp, workNonce, delivery, VersionStamp.NONE);
+    }
+
     public static StoreQuery decode(byte[] payload) {
         ByteReader reader = RequestType.createReader(payload);
         RoutingKey routingKey = RoutingKey.read(reader);
         VersionStamp stamp = VersionStamp.read(reader);
-        Delivery delivery = Delivery.values()[reader.readBoundedU8("delivery", Delivery.UPLOAD_ONLY.code)];
+        int flags = reader.readU8();
+        int deliveryCode = flags & ~KNOWN_STAMP_FLAG;
+        if (deliveryCode > Delivery.UPLOAD_ONLY.code) {
+            throw new MalformedMessageException(
+                    "delivery is " + deliveryCode + ", expected at most " + Delivery.UPLOAD_ONLY.code);
+        }
+        VersionStamp knownStamp = flags == deliveryCode ? VersionStamp.NONE : VersionStamp.read(reader);
         long workNonce = reader.getRemaining() == 0 ? 0 : reader.readLong();
         reader.requireEnd();
-        return new StoreQuery(routingKey, stamp, workNonce, delivery);
+        return new StoreQuery(routingKey, stamp, workNonce, Delivery.values()[deliveryCode], knownStamp);
     }
 
     public StoreQuery withDelivery(Delivery newDelivery) {
-        return new StoreQuery(routingKey, stamp, workNonce, newDelivery);
+        return new StoreQuery(routingKey, stamp, workNonce, newDelivery, knownStamp);
+    }
+
+    public StoreQuery withKnownStamp(VersionStamp newKnownStamp) {
+        return new StoreQuery(routingKey, stamp, workNonce, delivery, newKnownStamp);
+    }
+
+    public boolean isClaim() {
+        return stamp.rank().isClaim();
+    }
+
+    /** Returns the routing key of the service's record, also for a claim. */
+    public RoutingKey getRecordKey() {
+        return isClaim() ? routingKey.toggleClaimBit() : routingKey;
     }
 
     public boolean requestsFlood() {
@@ -69,7 +98,11 @@ public record StoreQuery(RoutingKey routingKey, VersionStamp stamp, long workNon
         ByteWriter writer = type.createWriter();
         routingKey.write(writer);
         stamp.write(writer);
-        writer.writeU8(delivery.code);
+        if (knownStamp.equals(VersionStamp.NONE)) {
+            writer.writeU8(delivery.code);
+        } else {
+            knownStamp.write(writer.writeU8(delivery.code | KNOWN_STAMP_FLAG));
+        }
         if (workNonce != 0) {
             writer.writeLong(workNonce);
         }

@@ -14,6 +14,7 @@ import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.routing.KeyRegion;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -85,8 +86,9 @@ final class CatchUp {
         nextGapEvaluationMillis = Long.MAX_VALUE;
         for (Gap gap : gaps) {
             assert gap.groupMask() != 0 && (!gap.isRestart() || gap.groupMask() == ReplicaGroups.ALL_GROUPS);
-            // After the longest retention, every version that the gap may lack has expired.
-            long endMillis = getExpiryMillis(gap, parameters.getMaxRetentionMillis());
+            // After the longest retention, every version and fence that the gap may lack has expired.
+            long endMillis = getExpiryMillis(
+                    gap, Math.max(parameters.getMaxRetentionMillis(), parameters.getFenceRetentionMillis()));
             if (nowMillis < endMillis && !evaluator.isClosed(gap, gap.region(), nowMillis)) {
                 openGaps.add(gap.withAwaitedPositions(evaluator.findInheritedPositions(gap)));
                 evaluator
@@ -132,7 +134,24 @@ final class CatchUp {
         publishMillisByKey.put(routingKey, clock.getMonotonicMillis());
     }
 
-    /** Returns whether {@code gap} is closed for one key, under which {@code record} is held. */
+    /**
+     * Returns whether {@code gap} permits acknowledging {@code record} to its publisher (T9). A lost fence outlasts the lost records, and
+     * until then only a term that was claimed after the gap opened is known to exceed it.
+     */
+    boolean mayAcknowledge(Gap gap, RoutingKey routingKey, SignedRecord record) {
+        if (record.getHeader().type() != RecordType.SERVICE) {
+            return isKeyRecovered(gap, routingKey, record);
+        }
+        long nowMillis = clock.getMonotonicMillis();
+        long maxClockTermAtGap =
+                clock.getWallTimeMillis() - (nowMillis - gap.startMillis()) + 2 * parameters.maxClockSkewMillis();
+        return nowMillis >= getExpiryMillis(gap, parameters.getFenceRetentionMillis())
+                || (hasRetentionPassed(gap, RecordType.SERVICE)
+                        && TermRules.isClaimedAfterGap(record.getHeader().rank(), maxClockTermAtGap))
+                || isKeyRecovered(gap, routingKey, null);
+    }
+
+    /** Returns whether {@code gap} is closed for lookups of one key, under which {@code record} is held. */
     boolean isKeyRecovered(Gap gap, RoutingKey routingKey, @Nullable SignedRecord record) {
         long nowMillis = clock.getMonotonicMillis();
         if (record != null) {

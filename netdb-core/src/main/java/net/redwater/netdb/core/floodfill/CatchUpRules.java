@@ -119,7 +119,7 @@ final class CatchUpRules {
 
     /**
      * Returns whether a replica with a gap may acknowledge the version of {@code header}, because its clock has placed it above
-     * the saves that the replica may lack. A service's version may be below that of a later delegation, or of a change of readers (R16).
+     * the saves that the replica may lack. A service's version may be below a fence (T3).
      */
     static boolean mayAcknowledgeInGap(RecordHeader header) {
         return header.type() == RecordType.ROUTER && header.version() >= header.publishTimeMillis();

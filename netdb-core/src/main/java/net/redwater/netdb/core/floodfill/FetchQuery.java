@@ -11,6 +11,9 @@ import net.redwater.netdb.core.wire.RequestType;
 record FetchQuery(long requesterPosition, List<RoutingKey> routingKeys) {
     static final int MAX_KEY_COUNT = 16;
 
+    /** In place of the seconds left of a record's retention: it is a retirement. */
+    static final long RETIREMENT_SECONDS = 0xffffffffL;
+
     static FetchQuery decode(byte[] payload) {
         ByteReader reader = RequestType.createReader(payload);
         long requesterPosition = reader.readLong();

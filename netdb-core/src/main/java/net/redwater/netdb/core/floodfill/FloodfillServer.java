@@ -89,8 +89,7 @@ public final class FloodfillServer implements RequestHandler {
             case LOOKUP -> replica.lookupHandler.handleLookup(request);
             case ATTEST -> replica.lookupHandler.handleAttest(request);
             case PROXY -> replica.proxyServer.handleRequest(request);
-            case STORE -> replica.retirementServer.handleStore(request, replica.storeHandler);
-            case FLOOD -> replica.storeHandler.handleRequest(request);
+            case STORE, FLOOD -> replica.storeHandler.handleRequest(request);
             case RETIREMENT -> replica.retirementServer.handleOffer(request);
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
@@ -156,6 +155,7 @@ public final class FloodfillServer implements RequestHandler {
         RecordAdmission admission = new RecordAdmission(environment, network, history);
         ReplicaState state = new ReplicaState(environment, store, isFoundersFirstStart);
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
+        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         Reconciler reconciler = new Reconciler(
                 environment,
                 network.parameters(),
@@ -163,9 +163,10 @@ public final class FloodfillServer implements RequestHandler {
                 membership,
                 admission,
                 store,
+                retirements,
                 diskVerifier,
                 new FetchPacer(environment, loadControl));
-        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
+
         RecordMigration migration = new RecordMigration(
                 environment,
                 membership,
@@ -220,10 +221,24 @@ public final class FloodfillServer implements RequestHandler {
                         capacity,
                         loadControl::getQueueDelayMillis),
                 new StoreHandler(
-                        environment, loadControl, admission, placement, store, readinessTracker, flooder, announcer),
+                        environment,
+                        loadControl,
+                        admission,
+                        placement,
+                        store,
+                        retirements,
+                        readinessTracker,
+                        flooder,
+                        announcer),
                 new CounterHandler(placement, diskVerifier),
                 new ReconciliationHandler(
-                        environment, network.parameters(), placement, store, diskVerifier, readinessTracker));
+                        environment,
+                        network.parameters(),
+                        placement,
+                        store,
+                        retirements,
+                        diskVerifier,
+                        readinessTracker));
     }
 
     private record Replica(

@@ -60,7 +60,7 @@ final class LookupHandler {
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
         crowdDetector.recordQuery(query.routingKey());
-        SignedRecord record = findRecord(query.routingKey());
+        SignedRecord record = findRecord(request, query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referralPolicy.shouldShedLookup(query.routingKey())) {
             request.shedHotKeyQuery();
@@ -83,7 +83,9 @@ final class LookupHandler {
             request.refuse(new DirectoryReply.NotReady().encode());
             return;
         }
-        SignedRecord record = findRecord(query.challenge().routingKey());
+        SignedRecord record = retirements.selectRecord(
+                query.challenge().routingKey(),
+                store.getRecords().get(query.challenge().routingKey()));
         Referral referral = referralPolicy.recordAttestQuery(query, request.getSource(), record);
         answerQuery(request, query.toLookupQuery(), record, referral, answer -> {
             attestationCounter.increment();
@@ -91,8 +93,13 @@ final class LookupHandler {
         });
     }
 
-    private @Nullable SignedRecord findRecord(RoutingKey routingKey) {
-        return retirements.selectRecord(routingKey, store.findRecord(routingKey));
+    /** Only the samples of a {@link RepairCostEstimator} find a claim. */
+    private @Nullable SignedRecord findRecord(IncomingRequest request, RoutingKey routingKey) {
+        SignedRecord record = store.findRecord(routingKey);
+        if (record != null && record.isClaim()) {
+            return placement.isSentByFloodfill(request) ? record : null;
+        }
+        return retirements.selectRecord(routingKey, record);
     }
 
     private void answerQuery(

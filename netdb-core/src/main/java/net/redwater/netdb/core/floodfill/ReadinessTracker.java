@@ -172,7 +172,7 @@ final class ReadinessTracker {
                     && gap.region().intersects(key)
                     && !catchUp.isKeyRecovered(gap, routingKey, record)) {
                 if (record == null && catchUp.hasRetentionPassed(gap, RecordType.SERVICE)) {
-                    routerGapMask |= gap.groupMask();
+                    routerGapMask |= catchUp.hasRetentionPassed(gap, RecordType.ROUTER) ? 0 : gap.groupMask();
                 } else {
                     groupMask &= ~gap.groupMask();
                 }
@@ -203,7 +203,7 @@ final class ReadinessTracker {
                 catchUp.recordPublish(routingKey);
                 if (needsCatchUp
                         && gap.startMillis() <= getMinGapStartMillis()
-                        && !catchUp.isKeyRecovered(gap, routingKey, record)) {
+                        && !catchUp.mayAcknowledge(gap, routingKey, record)) {
                     isAdmitted = false;
                     catchUp.expediteSessions(gap);
                 }

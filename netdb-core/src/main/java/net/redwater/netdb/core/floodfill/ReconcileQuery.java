@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param logId names the peer's process, to which {@code cursor} belongs
  * @param catchUp whether every page is to list obsolete versions too, and the first to include the peer's {@link Coverage}
  * @param digests the requester's digests of {@code window} for the first page of a session; null for the later ones
+ * @param retirements null unless this is a catch-up
  * @param comparison what the first page's reply stated; ignored for that page
  */
 record ReconcileQuery(
@@ -22,7 +23,11 @@ record ReconcileQuery(
         long cursor,
         boolean catchUp,
         @Nullable BucketDigests digests,
-        Comparison comparison) {
+        Comparison comparison,
+        @Nullable RetirementListing retirements) {
+    /** Asks for the lapsed retirements after {@code cursor}, except those in the peer's range whose bucket equals that in {@code digests} (T9). */
+    record RetirementListing(long cursor, BucketDigests digests) {}
+
     /**
      * The versions that both sides digest: recent ones of shared keys. So the cost follows the store rate, not the records held.
      *
@@ -43,6 +48,18 @@ record ReconcileQuery(
             for (RecordStore.Entry entry : store.getEntriesPublishedSince(sinceMillis)) {
                 if (contains(entry)) {
                     digests.addVersion(salt, entry.version());
+                }
+            }
+            return digests;
+        }
+
+        BucketDigests computeDigests(RetirementStore retirements, RecordStore store) {
+            BucketDigests digests = new BucketDigests();
+            for (RetirementStore.Entry entry : retirements.getEntriesAfter(0)) {
+                for (StampedKey version : retirements.listLapsedVersions(entry, store)) {
+                    if (range.contains(version.routingKey()) && peerRange.contains(version.routingKey())) {
+                        digests.addVersion(salt, version);
+                    }
                 }
             }
             return digests;
@@ -77,7 +94,10 @@ record ReconcileQuery(
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readBoolean() ? BucketDigests.read(reader) : null,
-                Comparison.read(reader));
+                Comparison.read(reader),
+                reader.getRemaining() == 0
+                        ? null
+                        : new RetirementListing(reader.readLong(), BucketDigests.read(reader)));
         reader.requireEnd();
         return query;
     }
@@ -93,6 +113,9 @@ record ReconcileQuery(
             digests.write(writer);
         }
         comparison.write(writer);
+        if (retirements != null) {
+            retirements.digests.write(writer.writeLong(retirements.cursor));
+        }
         return writer.toByteArray();
     }
 

@@ -29,7 +29,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls from a peer every record in a range that is newer than this floodfill's own. */
+/** Pulls from a peer every record and claim in a range that is newer than this floodfill's own, and in a catch-up the retirements. */
 final class Reconciler {
     private static final int MAX_FIRST_ATTEMPT_COUNT = 2;
     private static final int MAX_ATTEMPT_COUNT = 6;
@@ -50,6 +50,7 @@ final class Reconciler {
     private final MembershipView membership;
     private final RecordAdmission admission;
     private final RecordStore store;
+    private final RetirementStore retirements;
     private final DiskVerifier diskVerifier;
     private final FetchPacer pacer;
     private ReplyListener replyListener = (peerPosition, isRefusal) -> {};
@@ -72,7 +73,7 @@ final class Reconciler {
         private int clockRevision;
     }
 
-    private record Copy(SignedRecord record, long maxRetentionMillis) {}
+    private record Copy(SignedRecord record, long maxRetentionMillis, boolean isRetirement) {}
 
     Reconciler(
             Environment environment,
@@ -81,6 +82,7 @@ final class Reconciler {
             MembershipView membership,
             RecordAdmission admission,
             RecordStore store,
+            RetirementStore retirements,
             DiskVerifier diskVerifier,
             FetchPacer pacer) {
         this.pacer = pacer;
@@ -90,6 +92,7 @@ final class Reconciler {
         this.membership = membership;
         this.admission = admission;
         this.store = store;
+        this.retirements = retirements;
         this.diskVerifier = diskVerifier;
     }
 
@@ -188,7 +191,15 @@ final class Reconciler {
                     isResumed ? progress.cursor : 0,
                     coverageRequested,
                     window.computeDigests(store),
-                    ReconcileQuery.Comparison.NONE));
+                    ReconcileQuery.Comparison.NONE,
+                    createRetirementListing(window, 0)));
+        }
+
+        private ReconcileQuery.@Nullable RetirementListing createRetirementListing(
+                ReconcileQuery.Window window, long cursor) {
+            return coverageRequested
+                    ? new ReconcileQuery.RetirementListing(cursor, window.computeDigests(retirements, store))
+                    : null;
         }
 
         private void requestPage(ReconcileQuery query) {
@@ -253,7 +264,8 @@ final class Reconciler {
                             reply.cursor(),
                             coverageRequested,
                             null,
-                            reply.comparison()));
+                            reply.comparison(),
+                            createRetirementListing(query.window(), reply.retirementCursor())));
             fetchListedVersions();
         }
 
@@ -266,9 +278,13 @@ final class Reconciler {
                 coverage = Coverage.decode(page.readSizedBytes());
             }
             while (page.getRemaining() > 0) {
+                boolean isRetirement = page.getPosition() >= reply.retirementOffset();
                 StampedKey version = StampedKey.read(page);
                 if (!range.contains(version.routingKey())) {
                     throw new MalformedMessageException("a listed routing key is outside the requested range");
+                }
+                if (isRetirement && retirements.holdsDurably(version)) {
+                    continue;
                 }
                 // Concurrent sessions list the same records; in random order they rarely fetch the same ones.
                 listedVersions.add(environment.random().nextInt(listedVersions.size() + 1), version);
@@ -346,6 +362,10 @@ final class Reconciler {
             if (bytes.length == 0) {
                 return; // Its retention has ended since the listing.
             }
+            if (retentionLeftMillis == FetchQuery.RETIREMENT_SECONDS * 1000) {
+                readRetirement(version.routingKey(), bytes, records);
+                return;
+            }
             try {
                 SignedRecord record = admission.admitCopied(version.routingKey(), version.stamp(), bytes);
                 // A new retention would let replicas pass an obsolete record among them without end.
@@ -353,7 +373,8 @@ final class Reconciler {
                         record.getHeader(), environment.clock().getWallTimeMillis());
                 if (isRetained || retentionLeftMillis > 0) {
                     records.put(
-                            version.routingKey(), new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis));
+                            version.routingKey(),
+                            new Copy(record, isRetained ? Long.MAX_VALUE : retentionLeftMillis, false));
                 }
             } catch (InvalidRecordException exception) {
                 RejectionReason reason = exception.getReason();
@@ -373,7 +394,22 @@ final class Reconciler {
             }
         }
 
+        private void readRetirement(RoutingKey routingKey, byte[] bytes, Map<RoutingKey, Copy> records) {
+            try {
+                records.put(routingKey, new Copy(retirements.validateRetirement(routingKey, bytes), 0, true));
+            } catch (InvalidRecordException ignored) {
+                // By another clock an honest peer may hold it under this key. Its holders offer it again.
+            }
+        }
+
         private void writeRecord(RoutingKey routingKey, Copy copy) {
+            if (copy.isRetirement()) {
+                pendingWriteCount++;
+                // A full store refuses it, which must not keep the gap open.
+                retirements.putRetirement(copy.record(), durable -> handleWrite(true));
+                return;
+            }
+
             // Concurrent sessions may have taken the room since this record was requested.
             if (!skipIfNoRoom(routingKey)) {
                 pendingWriteCount++;

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.DirectoryReply;
@@ -18,7 +19,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  */
 final class ReconciliationHandler {
     /** Leaves room for 16 versions in the first page. */
-    private static final int MAX_COVERAGE_BYTES = Request.MAX_BLOB_BYTES - Short.BYTES - 16 * StampedKey.BYTES;
+    private static final int MAX_COVERAGE_BYTES = Request.MAX_BLOB_BYTES - Short.BYTES - 16 * StampedKey.MAX_BYTES;
 
     /** A scan costs far more than its query and its reply, so each peer has a budget, in scans of a full store. A session takes at most two. */
     private static final double MAX_SCANS_PER_SECOND = 2;
@@ -31,6 +32,7 @@ final class ReconciliationHandler {
     private final NetworkParameters parameters;
     private final Placement placement;
     private final RecordStore store;
+    private final RetirementStore retirements;
     private final DiskVerifier diskVerifier;
     private final ReadinessTracker readinessTracker;
     private final long logId;
@@ -41,12 +43,14 @@ final class ReconciliationHandler {
             NetworkParameters parameters,
             Placement placement,
             RecordStore store,
+            RetirementStore retirements,
             DiskVerifier diskVerifier,
             ReadinessTracker readinessTracker) {
         this.environment = environment;
         this.parameters = parameters;
         this.placement = placement;
         this.store = store;
+        this.retirements = retirements;
         this.diskVerifier = diskVerifier;
         this.readinessTracker = readinessTracker;
         logId = environment.random().nextLong();
@@ -70,6 +74,10 @@ final class ReconciliationHandler {
         ByteWriter page = new ByteWriter();
         ReconcileQuery.Comparison comparison = query.comparison();
         long cursor = 0;
+        int retirementOffset = 0;
+        long retirementCursor = query.retirements() == null
+                ? Long.MAX_VALUE
+                : query.retirements().cursor();
         if (!query.isOutdated(logId)) {
             if (query.isCoverageRequested()) {
                 readinessTracker.recordServedCatchUp();
@@ -84,13 +92,20 @@ final class ReconciliationHandler {
                         store.getLastSequence(), digests.findDifferences(query.digests()));
             }
             cursor = listVersions(query, comparison, page, recentScans);
+            retirementOffset = page.getLength();
+            if (query.retirements() != null && cursor == store.getLastSequence()) {
+                recentScans.addAmount((double) retirements.getCount() / RetirementStore.MAX_ENTRY_COUNT, nowMillis);
+                retirementCursor = listRetirements(query.window(), query.retirements(), page);
+            }
         }
         ReconcileReply reply = new ReconcileReply(
                 diskVerifier.createTokens(query.requesterPosition()),
                 logId,
                 cursor,
+                retirementCursor,
+                retirementOffset,
                 comparison,
-                cursor == store.getLastSequence(),
+                cursor == store.getLastSequence() && retirementCursor == Long.MAX_VALUE,
                 page.getLength() > 0);
         request.reply(reply.encode(), reply.attached() ? page.toByteArray() : null);
     }
@@ -103,13 +118,18 @@ final class ReconciliationHandler {
         ByteWriter attachment = new ByteWriter();
         for (RoutingKey routingKey : query.routingKeys()) {
             SignedRecord record = store.findRecord(routingKey);
+            long leftSeconds = Math.min(
+                    FetchQuery.RETIREMENT_SECONDS - 1, (store.getRetentionLeftMillis(routingKey) + 999) / 1000);
+            RetirementStore.Entry retirement = retirements.findEntry(routingKey);
+            if (record == null && retirement != null) {
+                record = retirement.record;
+                leftSeconds = FetchQuery.RETIREMENT_SECONDS;
+            }
             byte[] bytes = record == null ? new byte[0] : record.getBytes();
             if (attachment.getLength() + Short.BYTES + bytes.length + Integer.BYTES > Request.MAX_BLOB_BYTES) {
                 break;
             }
-            attachment
-                    .writeSizedBytes(bytes)
-                    .writeU32(Math.min(0xffffffffL, (store.getRetentionLeftMillis(routingKey) + 999) / 1000));
+            attachment.writeSizedBytes(bytes).writeU32(leftSeconds);
         }
         request.reply(
                 new ByteWriter().writeLong(logId).toByteArray(),
@@ -125,8 +145,7 @@ final class ReconciliationHandler {
         long wallTimeMillis = Math.min(
                 window.wallTimeMillis(), environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis());
         long nowMillis = environment.clock().getMonotonicMillis();
-        double scansPerEntry =
-                store.getOccupancy() / Math.max(1, store.getRecords().size());
+        double scansPerEntry = store.getOccupancy() / Math.max(1, store.getEntryCount());
         for (RecordStore.Entry entry : store.getEntriesAfter(query.cursor())) {
             recentScans.addAmount(scansPerEntry, nowMillis);
             RoutingKey routingKey = entry.version().routingKey();
@@ -136,13 +155,31 @@ final class ReconciliationHandler {
             if (!isMatched
                     && (query.catchUp() || entry.retentionEndMillis() > wallTimeMillis)
                     && window.range().contains(routingKey)) {
-                if (page.getLength() + StampedKey.BYTES > Request.MAX_BLOB_BYTES) {
+                if (page.getLength() + StampedKey.MAX_BYTES > Request.MAX_BLOB_BYTES) {
                     return entry.sequence() - 1;
                 }
                 entry.version().write(page);
             }
         }
         return store.getLastSequence();
+    }
+
+    /** Fills {@code page}, and returns the sequence number up to which it is complete, or the highest long if it is the last. */
+    private long listRetirements(
+            ReconcileQuery.Window window, ReconcileQuery.RetirementListing listing, ByteWriter page) {
+        int bucketMask = window.computeDigests(retirements, store).findDifferences(listing.digests());
+        for (RetirementStore.Entry entry : retirements.getEntriesAfter(listing.cursor())) {
+            List<StampedKey> versions = retirements.listLapsedVersions(entry, store).stream()
+                    .filter(version -> window.range().contains(version.routingKey()))
+                    .filter(version -> !window.peerRange().contains(version.routingKey())
+                            || BucketDigests.isInBuckets(version.routingKey(), bucketMask))
+                    .toList();
+            if (page.getLength() + versions.size() * StampedKey.MAX_BYTES > Request.MAX_BLOB_BYTES) {
+                return entry.getSequence() - 1;
+            }
+            versions.forEach(version -> version.write(page));
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Returns false if the request has been refused. */

@@ -39,7 +39,7 @@ final class RecordAdmission {
     /** Also admits an expired record, which must keep superseding older versions on every replica (R2). */
     SignedRecord admitReplicated(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        SignedRecord record = validator.validateAuthentic(bytes);
+        SignedRecord record = validator.validateHeader(bytes);
         RecordValidator.requireLifetime(
                 record.getHeader(),
                 history.getMaxLifetimeMillis(record.getHeader().type()));
@@ -57,7 +57,7 @@ final class RecordAdmission {
      */
     SignedRecord admitCopied(RoutingKey routingKey, VersionStamp announcedStamp, byte[] bytes)
             throws InvalidRecordException {
-        SignedRecord record = validator.validateAuthentic(bytes);
+        SignedRecord record = validator.validateHeader(bytes);
         return requireMatch(
                 announcedStamp,
                 record,
@@ -66,7 +66,9 @@ final class RecordAdmission {
 
     private static SignedRecord requireMatch(VersionStamp announcedStamp, SignedRecord record, boolean hasRoutingKey)
             throws InvalidRecordException {
-        if (announcedStamp.isNewerThan(record.getStamp()) || !hasRoutingKey) {
+        if (announcedStamp.isNewerThan(record.getStamp())
+                || announcedStamp.rank().isClaim() != record.isClaim()
+                || !hasRoutingKey) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
@@ -76,10 +78,12 @@ final class RecordAdmission {
     private boolean isKeyOfFormerLifetime(SignedRecord record, RoutingKey routingKey) {
         RecordHeader header = record.getHeader();
         EpochSchedule schedule = network.epochSchedule();
-        long firstEpoch = schedule.getEpoch(record.getKey(), header.publishTimeMillis());
+        long leadMillis =
+                record.isClaim() ? network.parameters().computeFenceRetentionMillis(header.getLifetimeMillis()) : 0;
+        long firstEpoch = schedule.getEpoch(record.getKey(), header.publishTimeMillis() - leadMillis);
         return LongStream.rangeClosed(firstEpoch, schedule.getEpoch(record.getKey(), header.expiresAtMillis()) + 1)
                 .limit(MAX_LIVE_EPOCH_COUNT)
-                .anyMatch(epoch -> network.getRoutingKey(environment.crypto(), record.getKey(), epoch)
+                .anyMatch(epoch -> network.getRoutingKey(environment.crypto(), record, epoch)
                         .equals(routingKey));
     }
 }

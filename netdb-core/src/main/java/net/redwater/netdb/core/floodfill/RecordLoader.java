@@ -27,7 +27,7 @@ final class RecordLoader {
         }
     }
 
-    /** Starts a row with two records. A record's own first byte is its format, 1 or 2. */
+    /** Starts a row with two records. A record's own first byte has its format, and is lower. */
     private static final int TIE_MARKER = 0xff;
 
     private record Row(RoutingKey storedKey, SignedRecord record, List<RoutingKey> currentKeys) {}

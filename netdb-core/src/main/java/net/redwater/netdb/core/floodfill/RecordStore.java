@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -31,7 +32,7 @@ import net.redwater.netdb.core.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest record under each routing key. Reads come from memory and see a record only after its fsync, so a slow disk
+ * The newest record under each routing key, and the highest claim under its {@linkplain RoutingKey#toggleClaimBit claim key}. Reads come from memory and see a record only after its fsync, so a slow disk
  * delays no answer, and no answer or confirmation can be lost by a crash.
  */
 final class RecordStore {
@@ -45,6 +46,7 @@ final class RecordStore {
     private final int maxRecordCount;
     private final RenewalKeys renewalKeys;
     private final Map<RoutingKey, SignedRecord> records = new HashMap<>();
+    private final Map<RoutingKey, SignedRecord> claims = new HashMap<>();
     private final Map<RoutingKey, PendingWrite> pendingWrites = new HashMap<>();
 
     private final Map<RoutingKey, Entry> entriesByKey = new HashMap<>();
@@ -61,8 +63,13 @@ final class RecordStore {
     private final Map<RoutingKey, SignedRecord> tiedRecords = new BoundedMap<>(MAX_TIED_RECORD_COUNT);
 
     private final Counter storedCounter;
+    private final Counter claimCounter;
     private final Counter failedWriteCounter;
     private int pendingWriteCount;
+
+    /** The claims whose record is stored too. They do not count toward the limit. */
+    private int pairedClaimCount;
+
     private long lastSequence;
 
     /**
@@ -87,6 +94,7 @@ final class RecordStore {
         this.maxRecordCount = maxRecordCount;
         storedCounter =
                 environment.metrics().getCounter("floodfill_stored_records", "Record versions written to disk.");
+        claimCounter = environment.metrics().getCounter("floodfill_stored_claims", "Claims of terms written to disk.");
         failedWriteCounter = environment
                 .metrics()
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
@@ -107,20 +115,22 @@ final class RecordStore {
         return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isDamaged);
     }
 
+    /** Returns the record or the claim under {@code routingKey}. */
     @Nullable
     SignedRecord findRecord(RoutingKey routingKey) {
-        return records.get(routingKey);
+        SignedRecord record = records.get(routingKey);
+        return record != null ? record : claims.get(routingKey);
     }
 
-    /** Returns a record of {@code version} that this store has replaced with another of that version, if it remembers one. */
+    /** Returns a record of {@code rank} that this store has replaced with another of that rank, if it remembers one. */
     @Nullable
-    SignedRecord findTiedRecord(RoutingKey routingKey, long version) {
+    SignedRecord findTiedRecord(RoutingKey routingKey, Rank rank) {
         SignedRecord record = tiedRecords.get(routingKey);
-        return record != null && record.getStamp().version() == version ? record : null;
+        return record != null && record.getStamp().rank().equals(rank) ? record : null;
     }
 
     VersionStamp getStamp(RoutingKey routingKey) {
-        SignedRecord record = records.get(routingKey);
+        SignedRecord record = findRecord(routingKey);
         return record == null ? VersionStamp.NONE : record.getStamp();
     }
 
@@ -134,6 +144,14 @@ final class RecordStore {
 
     Map<RoutingKey, SignedRecord> getRecords() {
         return Collections.unmodifiableMap(records);
+    }
+
+    Collection<SignedRecord> getClaims() {
+        return Collections.unmodifiableCollection(claims.values());
+    }
+
+    int getEntryCount() {
+        return entriesByKey.size();
     }
 
     long getLastSequence() {
@@ -168,29 +186,35 @@ final class RecordStore {
         return version.stamp().isNewerThan(getStamp(version.routingKey()))
                 || (record != null
                         && !record.getStamp().equals(version.stamp())
-                        && parameters.isObsoleteDelegatedVersion(
+                        && parameters.isObsolete(
                                 record.getHeader(), environment.clock().getWallTimeMillis()));
     }
 
     /** Returns whether no version of {@code routingKey} is durable or being written. */
     boolean isNewKey(RoutingKey routingKey) {
-        return !records.containsKey(routingKey) && !pendingWrites.containsKey(routingKey);
+        return !entriesByKey.containsKey(routingKey)
+                && !entriesByKey.containsKey(routingKey.toggleClaimBit())
+                && !pendingWrites.containsKey(routingKey);
     }
 
-    /** Returns whether {@code routingKey} has a record here, or is that of a held record's owner in an adjacent epoch. */
+    /** Returns whether {@code routingKey} has a record or a claim here, or is that of a held record's owner in an adjacent epoch. */
     boolean isHeldKey(RoutingKey routingKey) {
-        return records.containsKey(routingKey) || renewalKeys.containsKey(routingKey);
+        return Stream.of(routingKey, routingKey.toggleClaimBit())
+                .anyMatch(key -> entriesByKey.containsKey(key) || renewalKeys.containsKey(key));
     }
 
     /** Returns whether a write may start. A full store still takes newer versions of the keys that it holds. */
     boolean hasCapacity(RoutingKey routingKey) {
-        return pendingWriteCount < MAX_PENDING_WRITE_COUNT
-                && (isHeldKey(routingKey) || records.size() + pendingWrites.size() < maxRecordCount);
+        return pendingWriteCount < MAX_PENDING_WRITE_COUNT && (isHeldKey(routingKey) || countKeys() < maxRecordCount);
     }
 
     /** Returns the fraction of the record limit that is in use. */
     double getOccupancy() {
-        return (double) (records.size() + pendingWrites.size()) / maxRecordCount;
+        return (double) countKeys() / maxRecordCount;
+    }
+
+    private int countKeys() {
+        return entriesByKey.size() - pairedClaimCount + pendingWrites.size();
     }
 
     /** Returns the fraction of the limit on unfinished writes that is in use. */
@@ -225,7 +249,7 @@ final class RecordStore {
         pendingWriteCount++;
         // The record that this one replaces may have been acknowledged, which a restart must not hide (R1).
         SignedRecord tiedRecord = Stream.of(records.get(routingKey), earlierWrite == null ? null : earlierWrite.record)
-                .filter(other -> other != null && other.getStamp().version() == stamp.version())
+                .filter(other -> other != null && other.getStamp().rank().equals(stamp.rank()))
                 .findFirst()
                 .orElse(null);
         byte[] value = RecordLoader.encodeRow(record, tiedRecord);
@@ -233,7 +257,7 @@ final class RecordStore {
             pendingWriteCount--;
             pendingWrites.remove(routingKey, write);
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
-            (durable ? storedCounter : failedWriteCounter).increment();
+            (!durable ? failedWriteCounter : record.isClaim() ? claimCounter : storedCounter).increment();
             if (durable && supersedesDurableRecord(routingKey, record)) {
                 long keptMillis = addDurableRecord(routingKey, record, maxRetentionMillis);
                 ages.registerWrittenVersion(
@@ -249,7 +273,7 @@ final class RecordStore {
     }
 
     private boolean supersedesDurableRecord(RoutingKey routingKey, SignedRecord record) {
-        SignedRecord durableRecord = records.get(routingKey);
+        SignedRecord durableRecord = findRecord(routingKey);
         if (durableRecord == null || record.getStamp().isNewerThan(durableRecord.getStamp())) {
             return durableRecord == null || isNewer(record, durableRecord);
         }
@@ -282,7 +306,7 @@ final class RecordStore {
 
     private void deleteUnindexedRow(byte[] key) {
         RoutingKey routingKey = key.length == RoutingKey.BYTES ? RoutingKey.read(new ByteReader(key)) : null;
-        if (!records.containsKey(routingKey) && !pendingWrites.containsKey(routingKey)) {
+        if (!entriesByKey.containsKey(routingKey) && !pendingWrites.containsKey(routingKey)) {
             environment.storage().delete(Storage.Table.RECORDS, key);
         }
     }
@@ -302,7 +326,7 @@ final class RecordStore {
         long retentionMillis = history.getRetentionMillis(header);
         long keptMillis = Math.max(Math.min(retentionMillis, maxRetentionMillis), getRetentionLeftMillis(routingKey));
         Entry previous = entriesByKey.get(routingKey);
-        if (header.version() == getStamp(routingKey).version()) {
+        if (!record.isClaim() && header.rank().equals(getStamp(routingKey).rank())) {
             tiedRecords.put(routingKey, records.get(routingKey));
         }
         removeRecord(routingKey);
@@ -314,8 +338,11 @@ final class RecordStore {
                 environment.clock().getRunningMillis() + keptMillis,
                 parameters.computeResumeExpiryMillis(
                         header, previous == null ? 0 : previous.resumeExpiryMillis, environment.clock()));
-        records.put(routingKey, record);
-        renewalKeys.addRecord(routingKey, record);
+        (record.isClaim() ? claims : records).put(routingKey, record);
+        pairedClaimCount += entriesByKey.containsKey(routingKey.toggleClaimBit()) ? 1 : 0;
+        if (!record.isClaim()) {
+            renewalKeys.addRecord(routingKey, record);
+        }
         entriesByKey.put(routingKey, entry);
         entriesByDeletionTime.add(entry);
         entriesBySequence.put(entry.sequence, entry);
@@ -326,9 +353,11 @@ final class RecordStore {
 
     private void removeRecord(RoutingKey routingKey) {
         records.remove(routingKey);
+        claims.remove(routingKey);
         renewalKeys.removeRecord(routingKey);
         Entry entry = entriesByKey.remove(routingKey);
         if (entry != null) {
+            pairedClaimCount -= entriesByKey.containsKey(routingKey.toggleClaimBit()) ? 1 : 0;
             entriesByDeletionTime.remove(entry);
             entriesBySequence.remove(entry.sequence);
             entriesByPublishTime.remove(entry);
@@ -337,10 +366,11 @@ final class RecordStore {
     }
 
     private boolean areIndexesComplete() {
-        return records.size() == entriesByKey.size()
-                && records.size() == entriesByDeletionTime.size()
-                && records.size() == entriesBySequence.size()
-                && records.size() == entriesByPublishTime.size();
+        int count = records.size() + claims.size();
+        return count == entriesByKey.size()
+                && count == entriesByDeletionTime.size()
+                && count == entriesBySequence.size()
+                && count == entriesByPublishTime.size();
     }
 
     private record PendingWrite(SignedRecord record, List<Storage.WriteCallback> callbacks) {}

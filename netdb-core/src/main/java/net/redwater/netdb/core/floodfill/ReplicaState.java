@@ -60,15 +60,11 @@ final class ReplicaState {
         List<byte[]> rows = new ArrayList<>();
         environment.storage().load(Storage.Table.REPLICA_STATE, (key, value) -> rows.add(value));
         damaged = store.hasDamagedRows()
-                || CatchUpRules.isDiskErased(
-                        !rows.isEmpty() || !store.getRecords().isEmpty(), isFoundersFirstStart);
+                || CatchUpRules.isDiskErased(!rows.isEmpty() || store.getEntryCount() > 0, isFoundersFirstStart);
         rows.forEach(this::loadRow);
         // A run that had no table has stored only the verdict below.
-        firstStart = isFoundersFirstStart
-                && !damaged
-                && writeCounter == 0
-                && ranges.isEmpty()
-                && store.getRecords().isEmpty();
+        firstStart =
+                isFoundersFirstStart && !damaged && writeCounter == 0 && ranges.isEmpty() && store.getEntryCount() == 0;
         if (rows.isEmpty()) {
             // Stores the verdict, because the next start may be no first one, and may find records that were flooded
             // since.

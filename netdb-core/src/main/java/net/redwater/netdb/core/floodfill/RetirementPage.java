@@ -27,7 +27,7 @@ record RetirementPage(List<byte[]> records, @Nullable RecordKey nextKey) {
         for (RetirementStore.Entry entry : store.getEntriesFrom(firstKey)) {
             byte[] bytes = entry.record.getBytes();
             if (++scannedCount > MAX_SCANNED_COUNT || byteCount + Short.BYTES + bytes.length > Request.MAX_BLOB_BYTES) {
-                return new RetirementPage(records, entry.record.getKey());
+                return new RetirementPage(records, entry.key);
             }
             if (entry.replicasByRoutingKey.keySet().stream().anyMatch(range::contains)) {
                 records.add(bytes);

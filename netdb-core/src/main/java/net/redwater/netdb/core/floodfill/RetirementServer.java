@@ -9,15 +9,14 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
-import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.Priority;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -26,7 +25,7 @@ import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
 
 /**
- * Keeps retirements in force without their owners: it copies them from the {@link RecordStore}, refuses the stores of retired keys, and
+ * Keeps retirements in force without their owners: it copies them from the {@link RecordStore}, and
  * passes each retirement on to its replicas of the current and the next epoch.
  */
 final class RetirementServer {
@@ -71,30 +70,16 @@ final class RetirementServer {
         retirements.setEntryListener(this::scheduleTick);
         store.addCommitListener(routingKey -> handleRecord(Objects.requireNonNull(store.findRecord(routingKey))));
         store.getRecords().values().forEach(this::handleRecord);
+        store.getClaims().forEach(this::handleRecord);
         scheduleTick();
-    }
-
-    /** Refuses a version of a retired delegation as the record store would have before it deleted that record. */
-    void handleStore(IncomingRequest request, RequestHandler storeHandler) {
-        StoreQuery query = StoreQuery.decode(request.getPayload());
-        SignedRecord retirement = retirements.findRetirement(query.routingKey());
-        long highestVersion = Math.max(
-                query.stamp().version(), store.getStamp(query.routingKey()).version());
-        if (retirement != null
-                && Delegation.isDelegatedVersion(query.stamp().version())
-                && highestVersion < getMinVersion(retirement)) {
-            request.reply(new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), retirement.getBytes());
-        } else {
-            storeHandler.handleRequest(request);
-        }
     }
 
     void handleOffer(IncomingRequest request) {
         StoreQuery query = StoreQuery.decode(request.getPayload());
-        RetirementStore.Entry entry = retirements.findEntry(query.routingKey());
+
         if (!placement.isSentByFloodfill(request) || !placement.isWriteReplica(query.routingKey())) {
             request.refuse(new DirectoryReply.Rejected(RejectionReason.WRONG_KEY).encode());
-        } else if (entry != null && entry.isDurable() && !query.stamp().isNewerThan(entry.record.getStamp())) {
+        } else if (retirements.holdsDurably(new StampedKey(query.routingKey(), query.stamp()))) {
             request.reply(new DirectoryReply.Stored(false).encode(), null);
         } else if (query.delivery() != StoreQuery.Delivery.UPLOAD_ONLY) {
             request.reply(new DirectoryReply.NotReady().encode(), null);
@@ -117,14 +102,15 @@ final class RetirementServer {
         }
     }
 
-    /** The first record of a delegation is copied at once, so that it reaches the next epoch in time. Its renewals are not. */
+    /** The first header of a generation is copied at once, so that it reaches the next epoch in time. Its renewals are not. */
     private void handleRecord(SignedRecord record) {
         if (!RetirementStore.isRetirement(record)) {
             return;
         }
-        RetirementStore.Entry entry = retirements.findEntry(record.getKey());
+        RetirementStore.Entry entry = retirements.findEntry(RetirementStore.getEntryKey(record));
         if (entry == null
-                || getMinVersion(record) > getMinVersion(entry.record)
+                || TermRules.raisesGeneration(
+                        record.getHeader().rank(), entry.record.getHeader().rank())
                 || record.getHeader().expiresAtMillis() <= copiedUntilMillis) {
             retirements.putRetirement(record, Storage.WriteCallback.NONE);
         }
@@ -234,10 +220,5 @@ final class RetirementServer {
             }
         }
         return lackingPeers;
-    }
-
-    /** Returns the lowest version of a key that {@code record} does not retire. */
-    private static long getMinVersion(SignedRecord record) {
-        return Delegation.getRangeStart(record.getHeader().version());
     }
 }

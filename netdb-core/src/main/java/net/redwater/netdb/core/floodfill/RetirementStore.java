@@ -13,25 +13,29 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.routing.EpochSchedule;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each service's retirement: its highest record in the delegations' range, which proves that all earlier delegations are retired (R2).
- * No record tells when those expire, so a retirement has no time limit. It is found under the routing keys of the current and the next epoch.
+ * Keeps each service's retirement: its last record, if that has a generation or a restriction (T7). It retires all earlier delegations, and no record tells when those
+ * expire, so it has no time limit. It is found under the routing keys of the current and the next epoch. A claim of a higher generation than that
+ * record's is an entry of its own, under the claim keys.
  */
 final class RetirementStore {
     static final int MAX_ENTRY_COUNT = 10_000;
@@ -52,12 +56,14 @@ final class RetirementStore {
     private final Map<RoutingKey, Entry> entriesByRoutingKey = new HashMap<>();
     private final NavigableSet<Entry> entriesByPublishTime = new TreeSet<>(
             Comparator.comparingLong(Entry::getPublishTimeMillis).thenComparingLong(entry -> entry.sequence));
+    private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
     private long lastSequence;
     private Runnable entryListener = () -> {};
 
     /** One retirement, and how far it has been passed on under each of its routing keys. */
     static final class Entry {
         final SignedRecord record;
+        final RecordKey key;
         final Map<RoutingKey, RetirementReplicas> replicasByRoutingKey = new LinkedHashMap<>(4);
         private final long sequence;
         private List<Long> epochs = List.of();
@@ -65,11 +71,12 @@ final class RetirementStore {
 
         private Entry(SignedRecord record, long sequence) {
             this.record = record;
+            key = getEntryKey(record);
             this.sequence = sequence;
         }
 
-        boolean isDurable() {
-            return durable;
+        long getSequence() {
+            return sequence;
         }
 
         private long getPublishTimeMillis() {
@@ -86,8 +93,19 @@ final class RetirementStore {
     }
 
     static boolean isRetirement(SignedRecord record) {
-        return record.getHeader().type() == RecordType.SERVICE
-                && Delegation.isDelegatedVersion(record.getHeader().version());
+        RecordHeader header = record.getHeader();
+        return header.type() == RecordType.SERVICE
+                && TermRules.isRetained(header.rank(), header.retained() && !record.isClaim());
+    }
+
+    static RecordKey getEntryKey(SignedRecord record) {
+        return record.isClaim() ? getClaimKey(record.getKey()) : record.getKey();
+    }
+
+    private static RecordKey getClaimKey(RecordKey key) {
+        byte[] bytes = key.toByteArray();
+        bytes[bytes.length - 1] ^= 1;
+        return RecordKey.read(new ByteReader(bytes));
     }
 
     /** {@code listener} runs after each added entry. */
@@ -121,24 +139,68 @@ final class RetirementStore {
         return entry != null && entry.record.getHeader().isExpired(getWallTimeMillis()) ? entry.record : null;
     }
 
-    /** Returns the record with which to answer a lookup: {@code storedRecord}, unless that is null or of a retired key. */
+    /** Returns the expired entry of {@code routingKey} if it has a higher generation than {@code rank}. */
+    @Nullable
+    SignedRecord findRetiringHeader(RoutingKey routingKey, Rank rank) {
+        SignedRecord retirement = findRetirement(routingKey);
+        return retirement != null
+                        && TermRules.isRetired(
+                                rank.generation(), retirement.getHeader().rank())
+                ? retirement
+                : null;
+    }
+
+    /** Returns the record with which to answer a lookup: {@code storedRecord}, unless that is null or the retirement supersedes it. */
     @Nullable
     SignedRecord selectRecord(RoutingKey routingKey, @Nullable SignedRecord storedRecord) {
         SignedRecord retirement = findRetirement(routingKey);
         return retirement != null
+                        && !retirement.isClaim()
                         && (storedRecord == null
-                                || storedRecord
-                                        .getHeader()
-                                        .isRetiredBy(retirement.getHeader().version()))
+                                || (retirement.getStamp().isNewerThan(storedRecord.getStamp())
+                                        && network.parameters().isNewer(retirement, storedRecord, getWallTimeMillis())))
                 ? retirement
                 : storedRecord;
     }
 
+    /** Returns whether the retirement of {@code version} is on the disk, or one that replaces it. */
+    boolean holdsDurably(StampedKey version) {
+        Entry entry = entriesByRoutingKey.get(version.routingKey());
+        if (entry != null && entry.durable && !version.stamp().isNewerThan(entry.record.getStamp())) {
+            return true;
+        }
+        Entry recordEntry = entriesByRoutingKey.get(version.routingKey().toggleClaimBit());
+        return recordEntry != null
+                && recordEntry.durable
+                && replacesClaim(recordEntry, version.stamp().rank());
+    }
+
+    private static boolean replacesClaim(Entry recordEntry, Rank claimRank) {
+        return claimRank.isClaim()
+                && !TermRules.raisesGeneration(
+                        claimRank, recordEntry.record.getHeader().rank());
+    }
+
+    /** Returns a view of the entries above {@code sequence}, in the order in which they were added. */
+    Collection<Entry> getEntriesAfter(long sequence) {
+        return entriesBySequence.tailMap(sequence, false).values();
+    }
+
+    /** Returns the versions of {@code entry} that a catch-up copies (T9): those of the epochs up to the current one, under which no record is stored. */
+    List<StampedKey> listLapsedVersions(Entry entry, RecordStore store) {
+        updateRoutingKeys(entry);
+        return entry.replicasByRoutingKey.keySet().stream()
+                .limit(entry.epochs.size() - 1L)
+                .filter(routingKey -> store.findRecord(routingKey) == null)
+                .map(routingKey -> new StampedKey(routingKey, entry.record.getStamp()))
+                .toList();
+    }
+
     /** Returns the retirement in {@code bytes}, if it is authentic and belongs under {@code routingKey} now. */
     SignedRecord validateRetirement(RoutingKey routingKey, byte[] bytes) throws InvalidRecordException {
-        SignedRecord record = validator.validateAuthentic(bytes);
+        SignedRecord record = validator.validateHeader(bytes);
         if (!isRetirement(record)
-                || !getRoutingKeys(record.getKey(), getEpochs(record.getKey())).contains(routingKey)) {
+                || !getRoutingKeys(record, getEpochs(record.getKey())).contains(routingKey)) {
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
@@ -148,13 +210,13 @@ final class RetirementStore {
     void copyRetirement(byte[] bytes, ReplicaRange range, Runnable callback) {
         try {
             SignedRecord record = SignedRecord.decode(environment.crypto(), bytes);
-            Entry entry = entries.get(record.getKey());
+            Entry entry = entries.get(getEntryKey(record));
             // Every holder sends it, so only a higher one is worth the check of its signatures.
             if ((entry == null || record.getStamp().isNewerThan(entry.record.getStamp()))
                     && isRetirement(record)
-                    && getRoutingKeys(record.getKey(), getEpochs(record.getKey())).stream()
+                    && getRoutingKeys(record, getEpochs(record.getKey())).stream()
                             .anyMatch(range::contains)) {
-                putRetirement(validator.validateAuthentic(bytes), durable -> callback.run());
+                putRetirement(validator.validateHeader(bytes), durable -> callback.run());
                 return;
             }
         } catch (MalformedMessageException | InvalidRecordException ignored) {
@@ -165,14 +227,26 @@ final class RetirementStore {
 
     /** Writes a validated retirement. {@code callback} learns whether it, or a higher one, is durable. */
     void putRetirement(SignedRecord record, Storage.WriteCallback callback) {
-        Entry previous = entries.get(record.getKey());
-        if (previous != null && !record.getStamp().isNewerThan(previous.record.getStamp())) {
+        Entry previous = entries.get(getEntryKey(record));
+        Entry recordEntry = entries.get(record.getKey());
+        if (recordEntry != null && replacesClaim(recordEntry, record.getHeader().rank())) {
+            writeEntry(recordEntry, callback);
+        } else if (previous != null && !record.getStamp().isNewerThan(previous.record.getStamp())) {
             writeEntry(previous, callback);
-        } else if (previous != null || makeRoom(record)) {
+        } else if (previous != null || entries.containsKey(getClaimKey(record.getKey())) || makeRoom(record)) {
             if (previous != null) {
                 removeEntry(previous);
             }
-            writeEntry(addEntry(record), callback);
+            Entry entry = addEntry(record);
+            writeEntry(entry, callback);
+            Entry claimEntry = entries.get(getClaimKey(record.getKey()));
+            if (claimEntry != null
+                    && !record.isClaim()
+                    && replacesClaim(entry, claimEntry.record.getHeader().rank())) {
+                deleteEntry(claimEntry);
+            } else if (entries.size() > maxEntryCount) {
+                deleteEntry(entriesByPublishTime.last());
+            }
         } else {
             callback.handleCompletion(false);
         }
@@ -181,17 +255,15 @@ final class RetirementStore {
     /** Returns each entry in turn, with the routing keys of the current time. The store must not be empty. */
     Entry takeNextEntry() {
         Entry entry = entries.values().iterator().next();
-        entries.remove(entry.record.getKey());
-        entries.put(entry.record.getKey(), entry);
+        entries.remove(entry.key);
+        entries.put(entry.key, entry);
         updateRoutingKeys(entry);
         return entry;
     }
 
     void deleteEntry(Entry entry) {
         removeEntry(entry);
-        environment
-                .storage()
-                .delete(Storage.Table.RETIREMENTS, entry.record.getKey().toByteArray());
+        environment.storage().delete(Storage.Table.RETIREMENTS, entry.key.toByteArray());
     }
 
     /** Evicts the oldest entry unless it is protected or newer than {@code record}, or else the newest. Returns false if that is {@code record}. */
@@ -220,14 +292,10 @@ final class RetirementStore {
         }
         environment
                 .storage()
-                .put(
-                        Storage.Table.RETIREMENTS,
-                        entry.record.getKey().toByteArray(),
-                        entry.record.getBytes(),
-                        durable -> {
-                            entry.durable |= durable;
-                            callback.handleCompletion(durable);
-                        });
+                .put(Storage.Table.RETIREMENTS, entry.key.toByteArray(), entry.record.getBytes(), durable -> {
+                    entry.durable |= durable;
+                    callback.handleCompletion(durable);
+                });
     }
 
     /** Only damage deletes a row. The clock is not verified yet, the network file may be mistyped, and nobody publishes a retirement again. */
@@ -240,7 +308,7 @@ final class RetirementStore {
         }
         if (record == null
                 || !record.isIntact(environment.crypto())
-                || !Arrays.equals(key, record.getKey().toByteArray())) {
+                || !Arrays.equals(key, getEntryKey(record).toByteArray())) {
             environment.storage().delete(Storage.Table.RETIREMENTS, key);
         } else if (record.getHeader().networkId() == network.parameters().networkId()) {
             addEntry(record).durable = true;
@@ -249,8 +317,9 @@ final class RetirementStore {
 
     private Entry addEntry(SignedRecord record) {
         Entry entry = new Entry(record, ++lastSequence);
-        entries.put(record.getKey(), entry);
-        sortedEntries.put(record.getKey(), entry);
+        entries.put(entry.key, entry);
+        sortedEntries.put(entry.key, entry);
+        entriesBySequence.put(entry.sequence, entry);
         entriesByPublishTime.add(entry);
         updateRoutingKeys(entry);
         entryListener.run();
@@ -258,8 +327,9 @@ final class RetirementStore {
     }
 
     private void removeEntry(Entry entry) {
-        entries.remove(entry.record.getKey());
-        sortedEntries.remove(entry.record.getKey());
+        entries.remove(entry.key);
+        sortedEntries.remove(entry.key);
+        entriesBySequence.remove(entry.sequence);
         entriesByPublishTime.remove(entry);
         entry.replicasByRoutingKey.keySet().forEach(entriesByRoutingKey::remove);
     }
@@ -270,7 +340,7 @@ final class RetirementStore {
             return;
         }
         entry.epochs = epochs;
-        List<RoutingKey> routingKeys = getRoutingKeys(entry.record.getKey(), epochs);
+        List<RoutingKey> routingKeys = getRoutingKeys(entry.record, epochs);
         entry.replicasByRoutingKey.keySet().forEach(entriesByRoutingKey::remove);
         entry.replicasByRoutingKey.keySet().retainAll(routingKeys);
         for (RoutingKey routingKey : routingKeys) {
@@ -291,9 +361,9 @@ final class RetirementStore {
                 .toList();
     }
 
-    private List<RoutingKey> getRoutingKeys(RecordKey key, List<Long> epochs) {
+    private List<RoutingKey> getRoutingKeys(SignedRecord record, List<Long> epochs) {
         return epochs.stream()
-                .map(epoch -> network.getRoutingKey(environment.crypto(), key, epoch))
+                .map(epoch -> network.getRoutingKey(environment.crypto(), record, epoch))
                 .toList();
     }
 

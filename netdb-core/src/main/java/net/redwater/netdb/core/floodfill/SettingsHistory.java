@@ -70,9 +70,12 @@ final class SettingsHistory {
                 type == RecordType.SERVICE ? maxServiceLifetimeMillis : maxRouterLifetimeMillis);
     }
 
-    /** A record of a shortened lifetime must outlast the versions of the former lifetime that it supersedes (R2). */
+    /** A record of a shortened lifetime must outlast the versions of the former lifetime that it supersedes (R2). A term lasts as its fence (T7). */
     long getRetentionMillis(RecordHeader header) {
-        return getMaxLifetimeMillis(header.type()) + 2 * parameters.maxClockSkewMillis();
+        long lifetimeMillis = getMaxLifetimeMillis(header.type());
+        return header.rank().hasTerm()
+                ? parameters.computeFenceRetentionMillis(lifetimeMillis)
+                : lifetimeMillis + 2 * parameters.maxClockSkewMillis();
     }
 
     /** Returns the current routing keys of {@code record} for the longest lifetime. */

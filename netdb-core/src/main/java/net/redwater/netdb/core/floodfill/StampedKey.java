@@ -7,7 +7,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 
 /** One entry of a reconciliation listing: the version that a replica holds under a routing key. */
 record StampedKey(RoutingKey routingKey, VersionStamp stamp) {
-    static final int BYTES = RoutingKey.BYTES + VersionStamp.BYTES;
+    static final int MAX_BYTES = RoutingKey.BYTES + VersionStamp.MAX_BYTES;
 
     static StampedKey read(ByteReader reader) {
         return new StampedKey(RoutingKey.read(reader), VersionStamp.read(reader));

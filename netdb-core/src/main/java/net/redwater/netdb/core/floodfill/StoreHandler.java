@@ -1,5 +1,8 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -9,11 +12,11 @@ import net.redwater.netdb.core.floodfill.StoreWaiters.Waiter;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.TrafficClass;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.InvalidRecordException;
-import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
@@ -23,7 +26,7 @@ import net.redwater.netdb.core.runtime.Wait;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves stores from publishers and floods from other replicas. A query waits until its version is durable, whether the
+ * Serves stores and claims from publishers, and floods from other replicas. A query waits until its version is durable, whether the
  * record arrives as this query's upload, as another's, or by reconciliation.
  */
 final class StoreHandler implements RequestHandler {
@@ -49,6 +52,7 @@ final class StoreHandler implements RequestHandler {
     private final RecordAdmission admission;
     private final Placement placement;
     private final RecordStore store;
+    private final RetirementStore retirements;
     private final ReadinessTracker readinessTracker;
     private final Flooder flooder;
     private final CounterAnnouncer announcer;
@@ -64,6 +68,7 @@ final class StoreHandler implements RequestHandler {
             RecordAdmission admission,
             Placement placement,
             RecordStore store,
+            RetirementStore retirements,
             ReadinessTracker readinessTracker,
             Flooder flooder,
             CounterAnnouncer announcer) {
@@ -72,6 +77,7 @@ final class StoreHandler implements RequestHandler {
         this.admission = admission;
         this.placement = placement;
         this.store = store;
+        this.retirements = retirements;
         this.readinessTracker = readinessTracker;
         this.flooder = flooder;
         this.announcer = announcer;
@@ -249,43 +255,71 @@ final class StoreHandler implements RequestHandler {
     private boolean answerIfDurable(Waiter waiter) {
         StoreQuery query = waiter.query;
         SignedRecord record = store.findRecord(query.routingKey());
-        if (record == null || query.stamp().isNewerThan(record.getStamp())) {
+        SignedRecord conflict = waiter.fromPublisher
+                ? findConflict(query, record)
+                : record != null && record.getStamp().isNewerThan(query.stamp()) ? record : null;
+        if (conflict == null && (record == null || !record.getStamp().equals(query.stamp()))) {
             return false;
         }
-        SignedRecord conflictingRecord;
-        if (record.getStamp().equals(query.stamp())) {
-            // Any two saves share a replica, so confirming one record per version lets only one be saved (R1).
-            conflictingRecord = waiter.fromPublisher
-                    ? store.findTiedRecord(query.routingKey(), query.stamp().version())
-                    : null;
-        } else {
-            conflictingRecord = record;
-        }
-        // A publisher also counts a later version of its own key as a save of the earlier one.
-        Delegation delegation = record.getHeader().delegation();
-        boolean isAcknowledgment = conflictingRecord == null
-                || (record.getHeader().type() == RecordType.SERVICE
-                        && (delegation == null || query.stamp().version() >= delegation.getMinVersion()));
         waiter.span.endWait(Wait.RECORD_FSYNC);
-        Runnable reply =
-                () -> waiter.span.resume(Wait.COUNTER_ANNOUNCEMENT, () -> sendReply(waiter, conflictingRecord));
-        if (!waiter.fromPublisher || !isAcknowledgment) {
-            reply.run();
-        } else if (readinessTracker.admitAcknowledgment(query.routingKey(), record)) {
-            announcer.runAfterAnnouncement(new StampedKey(query.routingKey(), record.getStamp()), reply);
+        if (conflict != null) {
+            waiter.span.resume(
+                    Wait.COUNTER_ANNOUNCEMENT,
+                    () -> waiter.request.reply(
+                            new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflict.getBytes()));
+        } else if (!waiter.fromPublisher) {
+            sendAcknowledgment(waiter);
+        } else if (readinessTracker.admitAcknowledgment(query.routingKey(), Objects.requireNonNull(record))) {
+            announcer.runAfterAnnouncement(
+                    new StampedKey(query.routingKey(), query.stamp()),
+                    () -> waiter.span.resume(Wait.COUNTER_ANNOUNCEMENT, () -> sendAcknowledgment(waiter)));
         } else {
             waiter.request.refuse(new DirectoryReply.NotReady().encode());
         }
         return true;
     }
 
-    private void sendReply(Waiter waiter, @Nullable SignedRecord conflictingRecord) {
-        if (conflictingRecord == null) {
-            waiter.request.reply(new DirectoryReply.Stored(readinessTracker.mayHaveServedCatchUp()).encode(), null);
-        } else {
-            waiter.request.reply(
-                    new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflictingRecord.getBytes());
+    /**
+     * Returns the header that forbids acknowledging {@code query}: a newer one under its key, or the fence of a higher term (T3). A record
+     * also shows its readers, so a claim is preferred only if it has a higher generation.
+     */
+    private @Nullable SignedRecord findConflict(StoreQuery query, @Nullable SignedRecord heldRecord) {
+        RoutingKey recordKey = query.getRecordKey();
+        Rank rank = query.stamp().rank();
+        SignedRecord fence = Stream.of(
+                        store.findRecord(recordKey),
+                        retirements.findRetiringHeader(recordKey, rank),
+                        store.findRecord(recordKey.toggleClaimBit()),
+                        retirements.findRetiringHeader(recordKey.toggleClaimBit(), rank))
+                .filter(header -> header != null
+                        && !TermRules.passesFence(rank, header.getHeader().rank()))
+                .max(Comparator.comparingLong(
+                        header -> header.getHeader().rank().generation()))
+                .orElse(null);
+        if (fence != null || heldRecord == null || query.stamp().isNewerThan(heldRecord.getStamp())) {
+            return fence;
         }
+        // Any two saves share a replica, so confirming one record per rank lets only one be saved (R1).
+        return heldRecord.getStamp().equals(query.stamp())
+                ? store.findTiedRecord(query.routingKey(), rank)
+                : heldRecord;
+    }
+
+    /** A grant shows the record. Any record that this replica has acknowledged was durable before the claim. */
+    private void sendAcknowledgment(Waiter waiter) {
+        StoreQuery query = waiter.query;
+        boolean afterCatchUp = readinessTracker.mayHaveServedCatchUp();
+        if (!waiter.fromPublisher || !query.isClaim()) {
+            waiter.request.reply(new DirectoryReply.Stored(afterCatchUp).encode(), null);
+            return;
+        }
+        RoutingKey recordKey = query.getRecordKey();
+        SignedRecord record =
+                retirements.selectRecord(recordKey, store.getRecords().get(recordKey));
+        VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
+        waiter.request.reply(
+                new DirectoryReply.Stored(afterCatchUp, stamp, readinessTracker.isProvisional(recordKey)).encode(),
+                record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 
     private void answerWaiters(RoutingKey routingKey) {

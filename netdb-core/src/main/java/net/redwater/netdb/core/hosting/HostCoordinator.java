@@ -57,7 +57,7 @@ final class HostCoordinator implements PublicationListener {
      */
     record Parts(
             RecordSigner signer,
-            Publish.Host host,
+            ServiceHost host,
             Republisher republisher,
             ScheduleStore.Slot scheduleSlot,
             PublishAction publishAction,
@@ -69,7 +69,7 @@ final class HostCoordinator implements PublicationListener {
     private final PublishAction publishAction;
     private final Cancellable pendingPublishes;
     private final Supplier<HostCoordinator> latestCoordinator;
-    private final SigningHistory history;
+    private final ServiceHost host;
     private final RecordSigner signer;
     private final Republisher republisher;
     private final ScheduleStore.Slot scheduleSlot;
@@ -107,6 +107,9 @@ final class HostCoordinator implements PublicationListener {
     /** Whether that call has waited outside this publisher, whose records may therefore be of later calls. */
     private boolean isWideningOvertaken;
 
+    /** The newest record that the host knew when that call ended. */
+    private VersionStamp pinnedStamp = VersionStamp.NONE;
+
     private boolean blockedByRestriction;
     private boolean stopped;
     private boolean stoppedByRetirement;
@@ -137,13 +140,13 @@ final class HostCoordinator implements PublicationListener {
             PublicationListener listener) {
         this.context = context;
         signer = parts.signer();
-        readers = parts.host().readers();
-        history = parts.host().history();
+        host = parts.host();
+        readers = host.readers;
         pendingPublishes = parts.pendingPublishes();
         latestCoordinator = parts.latestCoordinator();
         republisher = parts.republisher();
         scheduleSlot = parts.scheduleSlot();
-        probe = parts.host().probe();
+        probe = host.probe;
         publishAction = parts.publishAction();
         this.policy = policy;
         wideningMillis = context.environment().clock().getWallTimeMillis();
@@ -164,6 +167,7 @@ final class HostCoordinator implements PublicationListener {
             }
             if (isWideningInherited && previous.findPendingWidening().isPresent()) {
                 isWideningOvertaken = previous.isWideningOvertaken;
+                pinnedStamp = previous.pinnedStamp;
                 isWideningCallPending = previous.isWideningCallPending && previous.wideningMillis == wideningMillis;
             }
             replaceCoordinator(previous);
@@ -193,14 +197,15 @@ final class HostCoordinator implements PublicationListener {
      * false if there is none for the newest version that this router knows, or if a publish would be rejected.
      */
     boolean tryResume() {
-        if (policy == ReaderPolicy.WIDEN || probe.isKeyRetired() || readers.isWidenedBy(record.authorizedClients())) {
+        if (policy == ReaderPolicy.WIDEN || host.isKeyRetired() || readers.isWidenedBy(record.authorizedClients())) {
             return false;
         }
         VersionStamp knownStamp =
                 probe.findKnownVersion(signer.getLastVersion()).stamp();
         SavedVersion save = SavedVersion.load(context, scheduleSlot, record);
-        if (save != null && save.getRecord().getStamp().equals(knownStamp) && history.isOwnStamp(knownStamp)) {
+        if (save != null && save.getRecord().getStamp().equals(knownStamp) && host.term.isOwnStamp(knownStamp)) {
             active = true;
+            host.resumeTerm(save.getRecord(), record);
             republisher.resume(createPublication(), save);
             if (role == HostRole.STANDBY) {
                 scheduleCheck(drawDelayMillis(0, STANDBY_CHECK_FRACTION));
@@ -297,8 +302,11 @@ final class HostCoordinator implements PublicationListener {
             return;
         }
         recordReport();
-        if (policy == ReaderPolicy.WIDEN && latestCoordinator.get().wideningMillis == wideningMillis) {
+        if (policy == ReaderPolicy.WIDEN
+                && latestCoordinator.get().wideningMillis == wideningMillis
+                && latestCoordinator.get().isWideningCallPending) {
             latestCoordinator.get().isWideningCallPending = false;
+            latestCoordinator.get().pinnedStamp = probe.getSeenStamp();
         }
         if (result.getServedRecord() != null) {
             // As for overlapping publishes, the save of a later record ends the earlier calls.
@@ -372,17 +380,17 @@ final class HostCoordinator implements PublicationListener {
 
     private void checkRecord() {
         checkAtMillis = Long.MAX_VALUE;
-        check = probe.findNewestVersion(this::handleVersion, this::handleFailedCheck);
+        check = probe.findNewestVersion(this::handleVersion, (failure, readVersion) -> handleFailedCheck(failure));
     }
 
     /** Handles a standby's check. */
     private void handleVersion(RecordProbe.Version version) {
         backoff.reset();
-        if (signer.findVersionRejection(version.stamp().version()) == RejectionReason.DELEGATION_SUPERSEDED) {
+        if (host.isKeyRetired()) {
             handleResult(KEY_RETIRED);
             return;
         }
-        boolean superseded = history.isOtherHostsStamp(version.stamp(), signer);
+        boolean superseded = host.term.isOtherHostsStamp(version.stamp());
         takeoverMillis = superseded ? computeTakeoverMillis(version) : Long.MAX_VALUE;
         boolean waiting = superseded && getWallTimeMillis() < takeoverMillis;
         waitingForOtherHost = waiting;
@@ -434,13 +442,19 @@ final class HostCoordinator implements PublicationListener {
         scheduleCheck(Math.min(backoff.generateDelayMillis(), takeoverMillis - getWallTimeMillis()));
     }
 
-    /** Returns whether another host has excluded one of the readers since the start of the call that permitted the widening, which has ended. */
+    /**
+     * Returns whether another host may have excluded one of the readers since the start of the call that permitted the widening, which has ended
+     * (T4). A record precedes that call if the host knew it by the call's end, or if it is dated earlier on every clock.
+     */
     private boolean isWideningRevokedBy(RecordProbe.Version version) {
         SignedRecord shownRecord = version.record();
         return isRetryingWidening()
                 && shownRecord != null
-                && (isWideningOvertaken || !history.isOwnStamp(version.stamp()))
-                && signer.isDatedAfter(shownRecord, wideningMillis)
+                && (isWideningOvertaken
+                        || !(host.term.isOwnStamp(version.stamp())
+                                || version.stamp().equals(pinnedStamp)))
+                && shownRecord.getHeader().publishTimeMillis()
+                        > wideningMillis - context.network().parameters().maxClockSkewMillis()
                 && readers.isRecordWidenedBy(shownRecord, record.authorizedClients());
     }
 
@@ -448,10 +462,7 @@ final class HostCoordinator implements PublicationListener {
         return policy == ReaderPolicy.WIDEN && !isWideningCallPending;
     }
 
-    /**
-     * A standby's conditional version could exceed that of a live primary, so that no replica would show that record. So could a
-     * widening that is retried after its call.
-     */
+    /** The claim of a standby, or of a widening that is retried after its call, would depose a host that the call must not supersede. */
     boolean isReadRequired() {
         return role == HostRole.STANDBY || isRetryingWidening();
     }
@@ -469,7 +480,7 @@ final class HostCoordinator implements PublicationListener {
             return true;
         }
         if (confirmReaders(version)
-                && (!history.isOtherHostsStamp(version.stamp(), signer)
+                && (!host.term.isOtherHostsStamp(version.stamp())
                         || getWallTimeMillis() >= computeTakeoverMillis(version))) {
             return true;
         }
@@ -480,12 +491,12 @@ final class HostCoordinator implements PublicationListener {
         return false;
     }
 
-    /** A primary's only check is the lookup that precedes each of its publishes. */
+    /** A primary learns of another host only from the replies to its publishes. */
     private void handlePublishCheck(RecordProbe.Version version) {
         if (!stopped
                 && signer.hasSigned()
                 && signer.isSupersededBy(version.stamp())
-                && signer.findVersionRejection(version.stamp().version()) == null
+                && !host.isKeyRetired()
                 && getWallTimeMillis() < version.lapseAtMillis()
                 && version.stamp().version() != reportedVersion) {
             reportedVersion = version.stamp().version();
@@ -499,7 +510,7 @@ final class HostCoordinator implements PublicationListener {
         if (!stopped) {
             republisher.stop();
         }
-        RejectionReason reason = signer.findRejection(record, getWallTimeMillis());
+        RejectionReason reason = host.findRejection(record);
         if (reason != null) {
             // The operator must learn before the takeover that it would fail.
             handleResult(new OperationResult.Rejected(reason));

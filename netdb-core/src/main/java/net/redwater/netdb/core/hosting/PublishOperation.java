@@ -4,231 +4,173 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
 import net.redwater.netdb.core.client.ClientContext;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.client.ShownRecords;
 import net.redwater.netdb.core.client.StoreOperation;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
-import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
+import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
-/** One publish: saves a body under the routing key of every epoch that needs it (R3), above any version it is shown. */
+/** Saves one signed record or claim under the routing key of every epoch that needs it (R3, T8). */
 final class PublishOperation implements StoreOperation.Listener {
-    /** The content of one publish, which may have to be signed more than once. */
-    interface Draft {
-        /** Returns why it must not supersede {@code newerRecord}, or null if it may. */
-        @Nullable
-        OperationResult findConflict(SignedRecord newerRecord);
+    /** The owner of the operation. It may {@link #cancel} the operation in any of these calls. */
+    interface Listener {
+        /** Reports a record or a claim above the operation's. */
+        void handleNewerHeader(SignedRecord newerHeader);
 
-        /** Returns whether, once it is saved, {@code laterRecord}, which another host has published since, may replace it. */
-        boolean mayYieldToLaterRecord(SignedRecord laterRecord);
+        /** Reports that honest replicas refuse the header as future-dated. */
+        void handleFutureDate();
 
-        /** Returns a wall time whose epoch has any unseen record that forbids {@code record}. Later epochs may lack it. Empty if none can. */
-        OptionalLong findCheckedTimeMillis(SignedRecord record);
-
-        /** Signs it above the record that was last passed to {@link #findConflict}. */
-        SignedRecord signRecord();
-
-        /** Signs the version that must follow its saved one before the publish counts as saved, or returns null if none must. */
-        @Nullable
-        SignedRecord signTieBreaker();
-
-        /** Signs it again with an earlier date than that of {@code record}, or returns null if that is impossible. */
-        @Nullable
-        SignedRecord redateRecord(SignedRecord record);
+        void handleResult(OperationResult result);
     }
 
     private final ClientContext context;
-    private final RecordSigner signer;
-    private final Draft draft;
     private final Backoff backoff;
-
-    private final Consumer<OperationResult> callback;
-    private final long deadlineMillis;
-    private SignedRecord record;
-    private List<StoreOperation> stores = List.of();
-
-    /** The stores of later epochs, whose replicas may lack the record that forbids this one, until the preceding epoch has accepted it. */
-    private List<StoreOperation> deferredStores = List.of();
-
+    private final SignedRecord record;
+    private final Listener listener;
+    private final ShownRecords shownRecords;
+    private final List<StoreOperation> stores;
     private final List<OperationResult> results = new ArrayList<>();
     private boolean finished;
 
     PublishOperation(
-            ClientContext context,
-            RecordSigner signer,
-            Draft draft,
-            Backoff backoff,
-            SignedRecord record,
-            long deadlineMillis,
-            Consumer<OperationResult> callback) {
+            ClientContext context, RecordSigner signer, Backoff backoff, SignedRecord record, Listener listener) {
         this.context = context;
-        this.signer = signer;
-        this.draft = draft;
         this.backoff = backoff;
         this.record = record;
-        this.callback = callback;
-        this.deadlineMillis = deadlineMillis;
-    }
-
-    void start() {
-        List<StoreOperation> previousStores = stores;
-        results.clear();
-        CryptoSuite crypto = context.environment().crypto();
-        List<RoutingKey> routingKeys =
-                context.network().getRoutingKeys(crypto, record, signer.computePlacementEndMillis(record));
-        stores = routingKeys.stream()
-                .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, this))
+        this.listener = listener;
+        shownRecords = new ShownRecords(
+                context.network().parameters(), context.environment().clock().getWallTimeMillis());
+        stores = context
+                .network()
+                .getRoutingKeys(context.environment().crypto(), record, signer.computePlacementEndMillis(record))
+                .stream()
+                .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, shownRecords, this))
                 .toList();
-        OptionalLong checkedTimeMillis = draft.findCheckedTimeMillis(record);
-        int checkedIndex = checkedTimeMillis.isEmpty()
-                ? -1
-                : routingKeys.indexOf(
-                        context.network().getRoutingKeyAt(crypto, record.getKey(), checkedTimeMillis.getAsLong()));
-        deferredStores = checkedIndex < 0 ? List.of() : stores.subList(checkedIndex + 1, stores.size());
-        deferredStores.forEach(StoreOperation::defer);
-        getStartedStores().forEach(store -> store.start(deadlineMillis));
-        // Cancelled last, so that the demand for the service's tunnels is never interrupted.
-        previousStores.forEach(StoreOperation::cancel);
     }
 
-    private List<StoreOperation> getStartedStores() {
-        return stores.subList(0, stores.size() - deferredStores.size());
-    }
-
-    @Override
-    public void handleQuorum(StoreOperation store) {
-        if (stores.indexOf(store) == getStartedStores().size() - 1) {
-            List<StoreOperation> laterStores = deferredStores;
-            deferredStores = List.of();
-            laterStores.forEach(laterStore -> laterStore.start(deadlineMillis));
+    void start(long deadlineMillis, @Nullable Tunnel preferredTunnel) {
+        for (StoreOperation store : stores) {
+            if (!finished) {
+                store.start(deadlineMillis, preferredTunnel);
+            }
         }
     }
 
-    /** Stops the stores and reports {@code result}, unless the operation has ended. */
-    void finish(OperationResult result) {
-        if (!finished) {
-            finished = true;
-            stores.forEach(StoreOperation::cancel);
-            callback.accept(result);
-        }
+    /** Stops the stores without a result. */
+    void cancel() {
+        finished = true;
+        stores.forEach(StoreOperation::cancel);
     }
 
-    /** Returns whether the publisher has signed no later version than this operation's. */
-    boolean isLatestPublish() {
-        return signer.isLatest(record);
+    SignedRecord getRecord() {
+        return record;
+    }
+
+    /** Returns the records that the grants of a claim have shown. */
+    ShownRecords getShownRecords() {
+        return shownRecords;
+    }
+
+    /** Returns a tunnel through which a quorum has replied. */
+    @Nullable
+    Tunnel findProvenTunnel() {
+        return stores.get(0).findProvenTunnel();
+    }
+
+    /**
+     * Returns whether the record is saved in spite of {@code newerHeader}. The save intersects every earlier save and claim, so that header
+     * followed it. Hosts that each signed again would supersede one another until their deadlines.
+     */
+    boolean isSavedBefore(SignedRecord newerHeader) {
+        return newerHeader.isClaim()
+                ? stores.stream().allMatch(StoreOperation::hasSave)
+                : stores.stream().allMatch(StoreOperation::hasClosestSave)
+                        && newerHeader
+                                .getHeader()
+                                .rank()
+                                .isAbove(record.getHeader().rank())
+                        && newerHeader.getHeader().expiresAtMillis()
+                                >= record.getHeader().expiresAtMillis();
     }
 
     @Override
     public boolean handleNewerRecord(SignedRecord newerRecord) {
-        OperationResult failure = isLatestPublish() || signer.isSupersededBy(newerRecord.getStamp())
-                ? draft.findConflict(newerRecord)
-                : null;
-        if (failure != null) {
-            // Of two records with one version, the replicas finally keep that with the higher stamp, whichever they got
-            // first.
-            boolean mayTakeEffect = record.getStamp().isNewerThan(newerRecord.getStamp());
-            finish(
-                    mayTakeEffect && failure instanceof OperationResult.Rejected rejected
-                            ? new OperationResult.Unavailable(
-                                    "another host has published the same version at the same time, and either record may take effect; by that one, "
-                                            + rejected.reason().getDescription())
-                            : failure);
-            return true;
-        }
-        if (!isLatestPublish()) {
-            // Signing again would supersede the later publish, which continues above newerRecord if it must.
-            return false;
-        }
-        if (isSavedBefore(newerRecord) && draft.mayYieldToLaterRecord(newerRecord)) {
-            // Hosts that each signed again would supersede one another until their deadlines.
-            return false;
-        }
-        record = draft.signRecord();
-        start();
-        return true;
-    }
-
-    /** The save intersects every earlier one, so {@code newerRecord} was not saved before this publish began. */
-    private boolean isSavedBefore(SignedRecord newerRecord) {
-        RecordHeader header = record.getHeader();
-        RecordHeader newerHeader = newerRecord.getHeader();
-        return stores.stream().allMatch(StoreOperation::hasClosestSave)
-                && newerHeader.version() > header.version()
-                && newerHeader.expiresAtMillis() >= header.expiresAtMillis();
+        listener.handleNewerHeader(newerRecord);
+        return finished;
     }
 
     @Override
     public boolean handleFutureDate() {
-        return replaceRecord(draft.redateRecord(record));
+        listener.handleFutureDate();
+        return finished;
     }
 
-    @Override
-    public boolean handleSave() {
-        return isLatestPublish()
-                && stores.stream().allMatch(StoreOperation::hasSave)
-                && replaceRecord(draft.signTieBreaker());
-    }
-
-    private boolean replaceRecord(@Nullable SignedRecord nextRecord) {
-        if (nextRecord != null) {
-            record = nextRecord;
-            start();
-        }
-        return nextRecord != null;
-    }
-
-    /** The publish's result is the weakest among those of its stores, and among equals that with the lowest version. */
+    /** The result is the weakest among those of the stores, and among equals that with the lowest rank. */
     @Override
     public void handleResult(OperationResult result) {
         results.add(result);
-        if (results.size() == getStartedStores().size()) {
-            OperationResult weakestResult = Collections.min(
-                    results,
-                    Comparator.comparingInt(PublishOperation::rankResult)
-                            .thenComparingLong(PublishOperation::getServedVersion));
-            if (weakestResult instanceof OperationResult.Saved) {
-                backoff.reset();
-            }
-            finish(weakestResult instanceof OperationResult.Saved ? checkFormerEpoch(weakestResult) : weakestResult);
+        if (results.size() < stores.size() || finished) {
+            return;
         }
+        finished = true;
+        OperationResult weakestResult = Collections.min(
+                results,
+                Comparator.comparingInt(PublishOperation::rankResult).thenComparing(PublishOperation::getServedRank));
+        boolean isSaved = weakestResult instanceof OperationResult.Saved;
+        if (isSaved) {
+            backoff.reset();
+        }
+        listener.handleResult(
+                isSaved && !record.isClaim() && missesFormerEpoch() ? describeFormerEpoch() : weakestResult);
     }
 
     /**
      * A jump of most clocks may be undone. Readers then find an older version in each epoch that the record would span by the former
      * time, unless it is stored there too (R3). Within the skew, the signer does not let a backward jump change the record's date.
      */
-    private OperationResult checkFormerEpoch(OperationResult saved) {
+    boolean missesFormerEpoch() {
         NetworkDefinition network = context.network();
         RecordHeader header = record.getHeader();
-        long adjustmentMillis = context.environment()
-                .clock()
-                .getRecentAdjustmentMillis(network.parameters().getRetentionMillis(header.type()));
+        long adjustmentMillis = getAdjustmentMillis();
         boolean hasAdvanced = adjustmentMillis > 0;
         long formerTimeMillis =
                 (hasAdvanced ? header.publishTimeMillis() : header.expiresAtMillis()) - adjustmentMillis;
         CryptoSuite crypto = context.environment().crypto();
-        if ((!hasAdvanced && -adjustmentMillis <= network.parameters().maxClockSkewMillis())
-                || network.getRoutingKeys(crypto, record)
-                        .contains(network.getRoutingKeyAt(crypto, record.getKey(), formerTimeMillis))) {
-            return saved;
-        }
+        return (hasAdvanced || -adjustmentMillis > network.parameters().maxClockSkewMillis())
+                && !network.getRoutingKeys(crypto, record)
+                        .contains(network.getRoutingKey(
+                                crypto, record, network.epochSchedule().getEpoch(record.getKey(), formerTimeMillis)));
+    }
+
+    private long getAdjustmentMillis() {
+        return context.environment()
+                .clock()
+                .getRecentAdjustmentMillis(context.network()
+                        .parameters()
+                        .getRetentionMillis(record.getHeader().type()));
+    }
+
+    private OperationResult describeFormerEpoch() {
+        long adjustmentMillis = getAdjustmentMillis();
         return new OperationResult.Unavailable(
                 "the record is stored, but the network's time has "
-                        + (hasAdvanced ? "advanced by " : "been set back by ") + Math.abs(adjustmentMillis) / 1000
+                        + (adjustmentMillis > 0 ? "advanced by " : "been set back by ")
+                        + Math.abs(adjustmentMillis) / 1000
                         + " s into another epoch; it does not count as saved until the former time's records have expired",
                 null,
                 record);
     }
 
-    private static long getServedVersion(OperationResult result) {
+    private static Rank getServedRank(OperationResult result) {
         SignedRecord servedRecord = result.getServedRecord();
-        return servedRecord == null ? 0 : servedRecord.getHeader().version();
+        return servedRecord == null ? Rank.NONE : servedRecord.getHeader().rank();
     }
 
     private static int rankResult(OperationResult result) {

@@ -1,7 +1,6 @@
 package net.redwater.netdb.core.hosting;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -51,19 +50,21 @@ public final class Publisher {
     private final Republisher republisher;
 
     /** Null for a router's own record. */
-    private final Publish.@Nullable Host host;
+    private final @Nullable ServiceHost host;
+
+    private final @Nullable PublishQueue queue;
 
     private final ScheduleStore.Slot scheduleSlot;
     private @Nullable HostCoordinator coordinator;
 
     /** A service's calls that have no result yet, by their sequence number. */
-    private final NavigableMap<Long, Publish> pendingCalls = new TreeMap<>();
+    private final NavigableMap<Long, ServicePublish> pendingCalls = new TreeMap<>();
 
     private long callCount;
     private @Nullable Runnable idleCallback;
 
     /** A publish of a replaced coordinator obeys the role that the host has now. */
-    private final Publish.RoleCheck currentRoleCheck = new Publish.RoleCheck() {
+    private final ServicePublish.RoleCheck currentRoleCheck = new ServicePublish.RoleCheck() {
         @Override
         public boolean isReadRequired() {
             return Objects.requireNonNull(coordinator).isReadRequired();
@@ -90,31 +91,14 @@ public final class Publisher {
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
         scheduleSlot = services.getScheduleStore().getSlot(owner);
         republisher = new Republisher(context, owner.getLookupTarget().getRecordType(), services, scheduleSlot);
-        if (owner instanceof ServiceIdentity service) {
-            RecordProbe probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
-            host = new Publish.Host(
-                    new ReaderGuard(context.environment().crypto(), service, restrictionMemory),
-                    probe,
-                    new CheckedPublishQueue(context, probe),
-                    new SigningHistory(signer.getLastStamp()),
-                    new EarlierCalls(),
-                    new HashSet<>(),
-                    new HashSet<>());
-        } else {
-            host = null;
-        }
-        parts = new Publish.Parts(
-                context,
-                owner,
-                signer,
-                operations,
-                new OperationGuard(context),
-                backoff,
-                host,
-                this::handleObservedRecord);
+        parts = new Publish.Parts(context, owner, signer, operations, new OperationGuard(context), backoff);
+        host = owner instanceof ServiceIdentity service
+                ? new ServiceHost(context, service, signer, versionMemory, restrictionMemory)
+                : null;
+        queue = host == null ? null : new PublishQueue(parts, host);
     }
 
-    /** Publishes {@code body} once, without its expired entry points. Unlike a host's publish, it consults neither the current record nor a stored retirement. */
+    /** Publishes {@code body} once, without its expired entry points. A service's may widen the readers, and from then on this publisher ignores a stored retirement. */
     public void publish(RecordBody body, Consumer<OperationResult> callback) {
         publish(body, new PublishObserver(callback));
     }
@@ -125,10 +109,10 @@ public final class Publisher {
         startUncheckedCall(body, observer);
     }
 
-    /** Publishes a service's {@code record} once, after a lookup of the current one. */
+    /** Publishes a service's {@code record} once, for the readers that {@code policy} permits. */
     public void publishService(ServiceRecord record, ReaderPolicy policy, Consumer<OperationResult> callback) {
         backoff.reset();
-        enqueueCall(record, policy, Publish.RoleCheck.NONE, callback);
+        enqueueCall(record, policy, ServicePublish.RoleCheck.NONE, new PublishObserver(callback));
     }
 
     /** Publishes now and before each expiry, retrying failures. It replaces an earlier call, so it also updates. */
@@ -146,7 +130,7 @@ public final class Publisher {
 
     /** Dates the router's first record a random time back (R12). Call it only if the identity has never published. */
     public void backdateFirstRecord() {
-        signer.backdateFirstVersion(PublishSchedule.drawFirstRecordAgeMillis(
+        signer.backdateFirstRecord(PublishSchedule.drawFirstRecordAgeMillis(
                 context.environment().random(), context.network().parameters().routerLifetimeMillis()));
     }
 
@@ -212,7 +196,7 @@ public final class Publisher {
      * listener} gets that result again, and the next publish comes when it would have come without the interruption (R12).
      */
     public void resumeService(ServiceRecord record, HostRole role, PublicationListener listener) {
-        if (coordinator == null && callCount == 0 && !getEarlierCalls().hasPendingCall()) {
+        if (coordinator == null && callCount == 0 && !getQueue().hasOtherKeysCall()) {
             coordinator = createCoordinator(record, role, ReaderPolicy.KEEP_RESTRICTION, listener);
             if (!coordinator.tryResume()) {
                 coordinator.start(null, false);
@@ -231,8 +215,8 @@ public final class Publisher {
                         Objects.requireNonNull(host),
                         republisher,
                         scheduleSlot,
-                        (hostedRecord, hostedPolicy, callback) ->
-                                enqueueCall(hostedRecord, hostedPolicy, currentRoleCheck, callback),
+                        (hostedRecord, hostedPolicy, callback) -> enqueueCall(
+                                hostedRecord, hostedPolicy, currentRoleCheck, new PublishObserver(callback)),
                         this::cancelHostedCalls,
                         () -> Objects.requireNonNull(coordinator)),
                 role,
@@ -253,19 +237,19 @@ public final class Publisher {
 
     /** States that the last version that this key signed on this router had the readers of {@code record}. */
     public void restoreReaders(ServiceRecord record) {
-        Objects.requireNonNull(host).readers().restoreReaders(signer.getLastStamp(), record.authorizedClients());
+        Objects.requireNonNull(host).readers.restoreReaders(signer.getLastStamp(), record.authorizedClients());
     }
 
     /** Stops republishing, and supersedes the record with a version that lookups report as not found. */
     public void withdraw(Consumer<OperationResult> callback) {
-        withdraw(Publish.RoleCheck.NONE, callback);
+        withdraw(ServicePublish.RoleCheck.NONE, callback);
     }
 
     /** Like {@link #withdraw} for a standby, which signs nothing unless a lookup shows that no other host's record is live. */
     public void withdrawOwnRecord(Consumer<OperationResult> callback) {
-        SigningHistory history = Objects.requireNonNull(host).history();
+        HostTerm term = Objects.requireNonNull(host).term;
         withdraw(
-                new Publish.RoleCheck() {
+                new ServicePublish.RoleCheck() {
                     @Override
                     public boolean isReadRequired() {
                         return true;
@@ -273,14 +257,14 @@ public final class Publisher {
 
                     @Override
                     public boolean admitPublish(RecordProbe.Version version) {
-                        return !history.isOtherHostsStamp(version.stamp(), signer)
+                        return !term.isOtherHostsStamp(version.stamp())
                                 || context.environment().clock().getWallTimeMillis() >= version.lapseAtMillis();
                     }
                 },
                 result -> callback.accept(result.equals(Publish.CANCELLED) ? OTHER_HOST_LIVE : result));
     }
 
-    private void withdraw(Publish.RoleCheck roleCheck, Consumer<OperationResult> callback) {
+    private void withdraw(ServicePublish.RoleCheck roleCheck, Consumer<OperationResult> callback) {
         stopCoordinator();
         republisher.stop();
         backoff.reset();
@@ -294,12 +278,14 @@ public final class Publisher {
         Consumer<OperationResult> delayedCallback = result -> {
             SignedRecord saved = result.getServedRecord();
             long nowMillis = context.environment().clock().getPublishTimeMillis();
-            long delayMillis = saved != null && saved.getHeader().version() >= Delegation.getRevokingVersion(nowMillis)
+            long delayMillis = saved != null
+                            && saved.getHeader().delegation() == null
+                            && saved.getHeader().rank().generation() >= Delegation.computeRetiringGeneration(nowMillis)
                     ? Math.min(1000 - nowMillis % 1000, deadlineMillis - context.getMonotonicMillis())
                     : 0;
             context.schedule(Math.max(0, delayMillis), () -> callback.accept(result));
         };
-        enqueueCall(null, ReaderPolicy.WIDEN, roleCheck, delayedCallback);
+        enqueueCall(null, ReaderPolicy.WIDEN, roleCheck, new PublishObserver(delayedCallback));
     }
 
     /** Returns whether the hosted record is not published because it would widen the service's readers. */
@@ -312,23 +298,27 @@ public final class Publisher {
         return coordinator != null && coordinator.isWaitingForOtherHost();
     }
 
-    /** Returns whether this router has seen a record that retires this delegated key, also before a restart. */
+    /** Returns whether this router has seen a record or a claim that retires this delegated key, also before a restart. */
     public boolean isRetired() {
-        return host != null && (host.probe().isKeyRetired() || signer.isRetirementAnnounced());
+        return host != null && host.isKeyRetired();
     }
 
-    /** Returns the highest version that this key has signed or seen, also before a restart. A delegation that ends below it is retired. */
-    public long getVersionFloor() {
-        return Math.max(
-                signer.getPreviousVersion(), host == null ? 0 : host.probe().getVersionFloor());
+    /** Returns the version that this key has last signed on this router, also before a restart, or 0. */
+    public long getLastVersion() {
+        return signer.getLastStamp().version();
     }
 
-    /** Looks the service's record up, so that {@link #getVersionFloor} is current. {@code callback} also runs after a failure. */
-    public Cancellable refreshVersionFloor(Runnable callback) {
-        RecordProbe probe = Objects.requireNonNull(host).probe();
+    /** Returns the highest generation that this key of a service has signed in or seen, also before a restart. Earlier delegations are retired. */
+    public long getKnownGeneration() {
+        return Objects.requireNonNull(host).getKnownGeneration();
+    }
+
+    /** Looks the service's record up, so that {@link #getKnownGeneration} is current. {@code callback} also runs after a failure. */
+    public Cancellable refreshKnownGeneration(Runnable callback) {
+        RecordProbe probe = Objects.requireNonNull(host).probe;
         // The lookup of the publish that follows asks for missing replicas, and the call has no time to do so twice.
         context.schedule(0, probe::endSearches);
-        return probe.findNewestVersion(version -> callback.run(), failure -> callback.run());
+        return probe.findNewestVersion(version -> callback.run(), (failure, readVersion) -> callback.run());
     }
 
     /** Stops republishing, and cancels the publishes of {@link #hostService}. Single publishes and withdrawals continue. */
@@ -356,13 +346,10 @@ public final class Publisher {
     /** Orders this publisher's calls before those of {@code successor}, which has another key of the service, and closes it after them. */
     public void handOverTo(Publisher successor) {
         stopHosting();
-        successor.getEarlierCalls().addCalls(copyCallsLatestFirst(), getEarlierCalls());
-        if (signer.hasSigned()) {
-            successor.signer.continueAbove(signer.getLastStamp().version());
-        }
+        successor.getQueue().followCalls(copyCallsLatestFirst(), getQueue());
         runWhenIdle(() -> {
             close();
-            Objects.requireNonNull(successor.host).queue().startReadyCalls();
+
             successor.scheduleIdleCheck();
         });
     }
@@ -370,9 +357,12 @@ public final class Publisher {
     /** Stops hosting, and releases the tunnels once the publishes in progress have ended. */
     public void close() {
         stopHosting();
-        if (host != null) {
-            host.queue().close();
-            host.earlierCalls().stopSigning();
+        if (queue != null) {
+            // They could supersede the record of a later publisher.
+            copyCallsLatestFirst().stream()
+                    .filter(call -> call.body != null && !call.hasSigned())
+                    .forEach(ServicePublish::cancel);
+            queue.stopOtherKeysCalls();
         }
         operations.close();
     }
@@ -383,61 +373,54 @@ public final class Publisher {
         }
     }
 
-    private EarlierCalls getEarlierCalls() {
-        return Objects.requireNonNull(host).earlierCalls();
+    private PublishQueue getQueue() {
+        return Objects.requireNonNull(queue);
     }
 
     private void cancelHostedCalls() {
-        copyCallsLatestFirst().stream().filter(Publish::isHosted).forEach(Publish::cancel);
+        copyCallsLatestFirst().stream().filter(ServicePublish::isHosted).forEach(ServicePublish::cancel);
     }
 
     /** In this order, the end of a call starts none that waits for it and is about to be ended too. */
-    private List<Publish> copyCallsLatestFirst() {
+    private List<ServicePublish> copyCallsLatestFirst() {
         return new ArrayList<>(pendingCalls.descendingMap().values());
     }
 
     private void startUncheckedCall(@Nullable RecordBody body, PublishObserver observer) {
-        new Publish(parts, body, ReaderPolicy.WIDEN, interceptor.apply(observer)).start();
+        if (host == null) {
+            new RouterPublish(parts, body, interceptor.apply(observer)).start();
+        } else {
+            host.ignoreStoredRetirement();
+            enqueueCall((ServiceRecord) body, ReaderPolicy.WIDEN, ServicePublish.RoleCheck.NONE, observer);
+        }
     }
 
     private void enqueueCall(
             @Nullable ServiceRecord record,
             ReaderPolicy policy,
-            Publish.RoleCheck roleCheck,
-            Consumer<OperationResult> callback) {
+            ServicePublish.RoleCheck roleCheck,
+            PublishObserver observer) {
         long sequenceNumber = callCount++;
-        Publish publish = new Publish(parts, record, policy, interceptor.apply(new PublishObserver(result -> {
+        PublishObserver callObserver = interceptor.apply(new PublishObserver(observer.signatureListener(), result -> {
             pendingCalls.remove(sequenceNumber);
             scheduleIdleCheck();
-            callback.accept(result);
-        })));
-        pendingCalls.put(sequenceNumber, publish);
-        publish.enqueue(roleCheck);
+            observer.callback().accept(result);
+        }));
+        ServicePublish call = new ServicePublish(
+                parts, Objects.requireNonNull(host), getQueue(), record, policy, roleCheck, callObserver);
+        pendingCalls.put(sequenceNumber, call);
+        call.start();
     }
 
     private void scheduleIdleCheck() {
         if (idleCallback != null) {
             context.schedule(0, () -> {
                 Runnable callback = idleCallback;
-                if (callback != null
-                        && pendingCalls.isEmpty()
-                        && !getEarlierCalls().hasPendingCall()) {
+                if (callback != null && pendingCalls.isEmpty() && !getQueue().hasOtherKeysCall()) {
                     idleCallback = null;
                     callback.run();
                 }
             });
-        }
-    }
-
-    private void handleObservedRecord(SignedRecord record) {
-        signer.handleObservedRecord(record);
-        if (host != null) {
-            signer.handleAnnouncedVersion(host.readers().readAnnouncedVersion(record));
-            // A lookup that began before the save of a widening must not restore the earlier readers.
-            if (!host.history().isReplacedOwnStamp(record.getStamp())) {
-                host.readers().handleObservedRecord(record);
-            }
-            host.history().recordObservation(record);
         }
     }
 }

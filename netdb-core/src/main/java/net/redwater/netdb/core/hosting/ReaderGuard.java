@@ -8,9 +8,11 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.hosting.RestrictionMemory.Entry;
 import net.redwater.netdb.core.record.ClientPublicKey;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.ReaderRestriction;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.record.WithdrawalCodec;
 import net.redwater.netdb.core.runtime.Environment;
@@ -31,11 +33,11 @@ final class ReaderGuard {
 
     private @Nullable ReaderRestriction signedRestriction;
 
-    /** For each client of the last restricted signature, the version from which every signature has admitted it. */
-    private Map<ClientPublicKey, Long> admittedSinceVersions = Map.of();
+    /** For each client of the last restricted signature, the rank from which every signature has admitted it. */
+    private Map<ClientPublicKey, Rank> admittedSinceRanks = Map.of();
 
-    /** The version from which every signature has been public. */
-    private long publicSinceVersion = Long.MAX_VALUE;
+    /** The rank from which every signature has been public. */
+    private @Nullable Rank publicSinceRank;
 
     private VersionStamp restoredStamp = VersionStamp.NONE;
     private @Nullable List<ClientPublicKey> restoredClients;
@@ -57,41 +59,34 @@ final class ReaderGuard {
         return memory.findEntry(service.address()) != null;
     }
 
-    /** Returns whether {@code record} is no withdrawal, and provably has {@code clients} as its only readers. */
-    boolean hasExactReaders(SignedRecord record, List<ClientPublicKey> clients) {
-        ReaderRestriction restriction = readRestriction(record);
-        return restriction != null && restriction.hasExactReaders(crypto, service, clients);
-    }
-
     /** Returns whether a record for {@code clients} would have a reader that {@code record}, or the record that it withdraws, lacks. */
     boolean isRecordWidenedBy(SignedRecord record, @Nullable List<ClientPublicKey> clients) {
-        Stream<ReaderRestriction> restrictions = record.isWithdrawal()
+        return streamRestrictions(record).anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
+    }
+
+    private Stream<ReaderRestriction> streamRestrictions(SignedRecord record) {
+        return record.isWithdrawal()
                 ? WithdrawalCodec.decode(crypto, service.address(), record).restrictions().stream()
                 : Stream.ofNullable(readRestriction(record));
-        return restrictions.anyMatch(restriction -> restriction.isWidenedBy(crypto, service, clients));
     }
 
-    /** Returns the body of a withdrawal. Without a lookup, it may hide the removal of any reader. */
-    byte[] encodeWithdrawal(Environment environment, boolean isLookupMissing, long announcedVersion) {
-        Entry entry = memory.findEntry(service.address());
-        if (entry == null && !isLookupMissing) {
-            return new byte[0];
-        }
-        List<ReaderRestriction> restrictions = List.of();
-        if (entry != null) {
-            restrictions = isLookupMissing
-                    ? List.of(ReaderRestriction.UNKNOWN)
-                    : entry.streamRestrictions().toList();
-        }
-        return WithdrawalCodec.encode(
-                environment, service.address(), new WithdrawalCodec.Content(restrictions, announcedVersion));
+    /** Returns the body of a withdrawal, which carries the remembered restrictions and those of {@code bindingRecord}. */
+    byte[] encodeWithdrawal(Environment environment, @Nullable SignedRecord bindingRecord) {
+        List<ReaderRestriction> restrictions = Stream.concat(
+                        Stream.ofNullable(memory.findEntry(service.address())).flatMap(Entry::streamRestrictions),
+                        Stream.ofNullable(bindingRecord).flatMap(this::streamRestrictions))
+                .toList();
+        return restrictions.isEmpty()
+                ? new byte[0]
+                : WithdrawalCodec.encode(environment, service.address(), restrictions);
     }
 
-    /** Returns the version with which the master key is about to repeat {@code record}, if that is a withdrawal, or 0. */
-    long readAnnouncedVersion(SignedRecord record) {
+    /** Returns the rank with which the master key was about to repeat {@code record}, if that is a withdrawal of format 1. */
+    Rank readAnnouncedRank(SignedRecord record) {
         return record.isWithdrawal()
-                ? WithdrawalCodec.decode(crypto, service.address(), record).announcedVersion()
-                : 0;
+                ? TermRules.convertVersion(WithdrawalCodec.decode(crypto, service.address(), record)
+                        .announcedVersion())
+                : Rank.NONE;
     }
 
     /** States that this router signed {@code stamp} for {@code clients}, which an envelope without host tags cannot show. */
@@ -109,14 +104,14 @@ final class ReaderGuard {
     void handleSavedRecord(SignedRecord record) {
         boolean isUnchanged = Objects.equals(findRestriction(), signedRestriction);
         if (isUnchanged && !record.isWithdrawal()) {
-            admitSavedReaders(record.getHeader().version());
+            admitSavedReaders(record.getHeader().rank());
         }
         handleServedRecord(record, isUnchanged && record.getStamp().equals(signedStamp));
     }
 
     /** {@code record} is no withdrawal. It may take effect whatever its publish reports, so whom it excludes is excluded from now on. */
     void handleSignedRecord(SignedRecord record, @Nullable List<ClientPublicKey> clients) {
-        recordAdmissions(record.getHeader().version(), clients);
+        recordAdmissions(record.getHeader().rank(), clients);
         Entry entry = memory.findEntry(service.address());
         if (clients != null && (entry == null || !entry.isRetired(record))) {
             ReaderRestriction restriction =
@@ -136,30 +131,31 @@ final class ReaderGuard {
         signedRestriction = findRestriction();
     }
 
-    private void recordAdmissions(long version, @Nullable List<ClientPublicKey> clients) {
+    private void recordAdmissions(Rank rank, @Nullable List<ClientPublicKey> clients) {
         if (!Objects.equals(findRestriction(), signedRestriction)) {
             // Another record has set the readers since the earlier signatures.
-            admittedSinceVersions = Map.of();
-            publicSinceVersion = Long.MAX_VALUE;
+            admittedSinceRanks = Map.of();
+            publicSinceRank = null;
         }
-        publicSinceVersion = Math.min(publicSinceVersion, version);
+        Rank everyoneSinceRank = Objects.requireNonNullElse(publicSinceRank, rank);
+        publicSinceRank = clients == null ? everyoneSinceRank : null;
         if (clients != null) {
-            Map<ClientPublicKey, Long> versions = new LinkedHashMap<>();
-            clients.forEach(client -> versions.put(
-                    client, Math.min(admittedSinceVersions.getOrDefault(client, version), publicSinceVersion)));
-            admittedSinceVersions = versions;
-            publicSinceVersion = Long.MAX_VALUE;
+            Map<ClientPublicKey, Rank> ranks = new LinkedHashMap<>();
+            clients.forEach(client -> ranks.put(client, admittedSinceRanks.getOrDefault(client, everyoneSinceRank)));
+            admittedSinceRanks = ranks;
         }
     }
 
     /** A signature that precedes the save of a widening lacks the added readers in memory. The save adds those that no later record excludes. */
-    private void admitSavedReaders(long savedVersion) {
+    private void admitSavedReaders(Rank savedRank) {
         Entry entry = memory.findEntry(service.address());
-        if (entry == null || entry.version() <= savedVersion || entry.highestVersion() > savedVersion) {
+        if (entry == null
+                || !entry.rank().isAbove(savedRank)
+                || entry.highestRank().isAbove(savedRank)) {
             return;
         }
-        List<ClientPublicKey> clients = admittedSinceVersions.entrySet().stream()
-                .filter(admission -> admission.getValue() <= savedVersion
+        List<ClientPublicKey> clients = admittedSinceRanks.entrySet().stream()
+                .filter(admission -> !admission.getValue().isAbove(savedRank)
                         || !entry.restriction().isWidenedBy(crypto, service, List.of(admission.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
@@ -218,7 +214,7 @@ final class ReaderGuard {
                 && withdrawal.getBody().length > 0
                 && entry != null
                 && memory.isNewer(withdrawal, entry)) {
-            // Its signer had no lookup, so it may hide the removal of any reader.
+            // In formats 1 and 2, its signer had no lookup, so it may hide the removal of any reader.
             restrictions = List.of(ReaderRestriction.UNKNOWN);
         }
         if (!restrictions.isEmpty() && (entry == null || !entry.isRetired(withdrawal))) {

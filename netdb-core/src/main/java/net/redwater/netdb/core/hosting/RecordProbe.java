@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.hosting;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.AttemptScheduler;
 import net.redwater.netdb.core.client.ClientContext;
@@ -9,10 +10,10 @@ import net.redwater.netdb.core.client.ResultTimeCheck;
 import net.redwater.netdb.core.client.VersionMemory;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.BodyCodec;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordHeader;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -29,7 +30,7 @@ final class RecordProbe {
     private final DirectoryClient client;
     private final LookupTarget target;
     private final VersionMemory.Slot versionSlot;
-    private final @Nullable Delegation delegation;
+
     private @Nullable SignedRecord lastReadRecord;
     private long readCount;
 
@@ -61,29 +62,27 @@ final class RecordProbe {
         });
         target = service.deriveHostTarget(crypto);
         versionSlot = versionMemory.getSlot(identitySecret, target.getKey());
-        delegation = service.delegation();
     }
 
-    long getVersionFloor() {
-        return versionSlot.getVersionFloor();
+    long getHighestGeneration() {
+        return versionSlot.getHighestGeneration();
     }
 
-    /** Returns whether this host has ever seen a version above the range of its delegated key. */
-    boolean isKeyRetired() {
-        return delegation != null && getVersionFloor() > delegation.getMaxVersion();
+    VersionStamp getSeenStamp() {
+        return versionSlot.getHighestVersion().stamp();
     }
 
-    /** Stores {@code record}, which retires this host's key, as if a lookup had found it. */
-    void saveRetirement(SignedRecord record) {
-        if (!isKeyRetired()) {
-            versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
+    /** Remembers a record that a replica has shown outside a lookup as if a lookup had found it, and the generation of a claim. */
+    void saveHeader(SignedRecord header) {
+        if (header.isClaim()
+                || context.validator().isFutureDated(header.getHeader())
+                || versionSlot.isSuperseded(header)
+                || versionSlot.isRetired(header)) {
+            versionSlot.saveGeneration(header);
+        } else {
+            lastReadRecord = header;
+            versionSlot.saveVersion(header, Storage.WriteCallback.NONE);
         }
-    }
-
-    /** Returns the version that a lookup has last read, also if it then failed to save it or to decide its expiry. */
-    @Nullable
-    Version findLastReadVersion() {
-        return lastReadRecord == null ? null : describeRecord(lastReadRecord);
     }
 
     /** Returns the newest of {@code signedVersion} and the versions that lookups have read, also before a restart. */
@@ -111,7 +110,9 @@ final class RecordProbe {
         }
     }
 
-    Cancellable findNewestVersion(Consumer<Version> callback, Consumer<OperationResult> failureCallback) {
+    /** {@code failureCallback} also gets the last version that was read, if the lookup has failed only after a read quorum. */
+    Cancellable findNewestVersion(
+            Consumer<Version> callback, BiConsumer<OperationResult, @Nullable Version> failureCallback) {
         long previousReadCount = readCount;
         long startMillis = context.getMonotonicMillis();
         return client.lookup(target, result -> {
@@ -120,7 +121,11 @@ final class RecordProbe {
                     ? new Version(readRecord.getStamp(), 0, 0, readRecord)
                     : toVersion(result, readRecord);
             if (version == null) {
-                failureCallback.accept(result);
+                failureCallback.accept(
+                        result,
+                        hasReadReplicas(result, startMillis)
+                                ? findKnownVersion(new VersionMemory.SeenVersion(VersionStamp.NONE, 0))
+                                : null);
             } else {
                 callback.accept(version);
             }
@@ -133,17 +138,19 @@ final class RecordProbe {
     }
 
     /**
-     * A lookup that fails long before its timeout has read the replicas, and only the disk or a disputed time withheld its result. If
-     * they hold just a retirement, the host may resume as if they held nothing.
+     * If the replicas hold just a retirement, the host may resume as if they held nothing.
      */
     private boolean isAbsenceWithheld(OperationResult result, SignedRecord readRecord, long startMillis) {
+        return hasReadReplicas(result, startMillis)
+                && context.environment().clock().getWallTimeMillis()
+                        >= readRecord.getHeader().publishTimeMillis()
+                                + context.network().parameters().getRetentionMillis(RecordType.SERVICE);
+    }
+
+    /** A lookup that fails long before its timeout has read the replicas, and only the disk or a disputed time withheld its result. */
+    private boolean hasReadReplicas(OperationResult result, long startMillis) {
         return result instanceof OperationResult.Unavailable
-                && context.getMonotonicMillis() - startMillis < AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2
-                && !context.network()
-                        .parameters()
-                        .isRetained(
-                                readRecord.getHeader(),
-                                context.environment().clock().getWallTimeMillis());
+                && context.getMonotonicMillis() - startMillis < AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2;
     }
 
     /** {@code body} is null if this host cannot read it. */

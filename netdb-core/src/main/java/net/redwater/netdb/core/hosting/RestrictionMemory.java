@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.ReaderRestriction;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordType;
@@ -41,32 +42,32 @@ final class RestrictionMemory {
      * A host may publish only for the readers that all of the restrictions have.
      *
      * @param publishTimeMillis that of the newest record, or a later time if its predecessors may outlast it (R2)
-     * @param restriction that of the newest record, which has {@code version}, less the readers that an unsaved signature adds or removes
+     * @param restriction that of the newest record, which has {@code rank}, less the readers that an unsaved signature adds or removes
      * @param observedRestrictions those of the last record that the replicas showed, if it is a withdrawal or not the newest, which may be unsaved
-     * @param highestVersion the highest that the replicas have shown or saved, which stays when versions fall (R2)
+     * @param highestRank the highest that the replicas have shown or saved, which stays when ranks fall (R2)
      */
     record Entry(
-            long version,
+            Rank rank,
             long publishTimeMillis,
             ReaderRestriction restriction,
             List<ReaderRestriction> observedRestrictions,
-            long highestVersion) {
+            Rank highestRank) {
         Entry withRestriction(ReaderRestriction newRestriction) {
-            return new Entry(version, publishTimeMillis, newRestriction, observedRestrictions, highestVersion);
+            return new Entry(rank, publishTimeMillis, newRestriction, observedRestrictions, highestRank);
         }
 
         Entry withObservedRestrictions(List<ReaderRestriction> newRestrictions) {
-            return new Entry(version, publishTimeMillis, restriction, newRestrictions, highestVersion);
+            return new Entry(rank, publishTimeMillis, restriction, newRestrictions, highestRank);
         }
 
         /** {@code record} is one that the replicas have shown or saved. */
         Entry withServedRecord(SignedRecord record) {
             return new Entry(
-                    version,
+                    rank,
                     publishTimeMillis,
                     restriction,
                     observedRestrictions,
-                    Math.max(highestVersion, record.getHeader().version()));
+                    highestRank.max(record.getHeader().rank()));
         }
 
         Stream<ReaderRestriction> streamRestrictions() {
@@ -74,35 +75,35 @@ final class RestrictionMemory {
         }
 
         boolean isRetired(SignedRecord record) {
-            return VersionTerms.of(record.getHeader()).signerMaxVersion() < highestVersion;
+            return record.getHeader().isRetiredBy(highestRank);
         }
 
         /** Returns whether {@code record}, which has {@code recordRestriction}, is the newest record itself. */
         boolean isOfRecord(SignedRecord record, @Nullable ReaderRestriction recordRestriction) {
-            return record.getHeader().version() == version
+            return record.getHeader().rank().equals(rank)
                     && recordRestriction != null
                     && Arrays.equals(recordRestriction.ephemeralKey(), restriction.ephemeralKey());
         }
 
         private byte[] encode() {
-            ByteWriter writer = new ByteWriter().writeLong(version).writeLong(publishTimeMillis);
-            restriction.write(writer).writeLong(highestVersion);
+            ByteWriter writer = rank.write(new ByteWriter()).writeLong(publishTimeMillis);
+            highestRank.write(restriction.write(writer));
             observedRestrictions.forEach(observed -> observed.write(writer));
             return writer.toByteArray();
         }
 
-        /** A row may end before {@code highestVersion}. */
+        /** A row may end before {@code highestRank}. */
         private static Entry decode(byte[] value) {
             ByteReader reader = new ByteReader(value);
-            long version = reader.readLong();
+            Rank rank = Rank.read(reader);
             long publishTimeMillis = reader.readLong();
             ReaderRestriction restriction = ReaderRestriction.read(reader);
-            long highestVersion = reader.getRemaining() == 0 ? version : reader.readLong();
+            Rank highestRank = reader.getRemaining() == 0 ? rank : Rank.read(reader);
             List<ReaderRestriction> observedRestrictions = new ArrayList<>();
             while (reader.getRemaining() > 0) {
                 observedRestrictions.add(ReaderRestriction.read(reader));
             }
-            return new Entry(version, publishTimeMillis, restriction, observedRestrictions, highestVersion);
+            return new Entry(rank, publishTimeMillis, restriction, observedRestrictions, highestRank);
         }
     }
 
@@ -129,11 +130,11 @@ final class RestrictionMemory {
         long resumeExpiryMillis = parameters.computeResumeExpiryMillis(
                 header, previous == null ? 0 : previous.publishTimeMillis() + lifetimeMillis, environment.clock());
         return new Entry(
-                header.version(),
+                header.rank(),
                 Math.max(header.publishTimeMillis(), resumeExpiryMillis - lifetimeMillis),
                 restriction,
                 List.of(),
-                previous == null ? 0 : previous.highestVersion());
+                previous == null ? Rank.NONE : previous.highestRank());
     }
 
     @Nullable
@@ -148,10 +149,10 @@ final class RestrictionMemory {
                 0, environment.clock().getRecentAdjustmentMillis(parameters.getRetentionMillis(RecordType.SERVICE)));
         // An entry has no expiry and no signer. With their upper bounds, fewer records count as newer.
         VersionTerms terms = new VersionTerms(
-                entry.version(),
+                entry.rank(),
                 entry.publishTimeMillis(),
                 entry.publishTimeMillis() + parameters.serviceLifetimeMillis() + advanceMillis,
-                RecordHeader.MAX_INTEGER);
+                true);
         return !entry.isRetired(record)
                 && parameters.isNewer(
                         VersionTerms.of(record.getHeader()),
@@ -204,7 +205,7 @@ final class RestrictionMemory {
             entries.put(key, Entry.decode(value));
         } catch (MalformedMessageException exception) {
             // A damaged row still shows that its service is restricted. Any record that the replicas show replaces it.
-            entries.put(key, new Entry(0, 0, ReaderRestriction.UNKNOWN, List.of(), 0));
+            entries.put(key, new Entry(Rank.NONE, 0, ReaderRestriction.UNKNOWN, List.of(), Rank.NONE));
         }
     }
 

@@ -52,7 +52,7 @@ public final class RunMarker {
      */
     public void replaceRecord(Consumer<OperationResult> previousCallback, PublishObserver observer) {
         Publisher publisher = publisherFactory.createDirectPublisher(identity, channel, observer::andThen);
-        long storedVersion = publisher.getVersionFloor();
+        long storedVersion = publisher.getLastVersion();
         boolean pausesPublishing = publisherFactory.hasStoredServiceSchedule();
         if (pausesPublishing) {
             presence.pausePublishing();

@@ -19,11 +19,7 @@ public final class BodyCodec {
 
     /** Encodes {@code body} for the record of {@code owner}, whose type it must have. */
     public static byte[] encode(Environment environment, Identity owner, RecordBody body) {
-        return encode(environment, owner, body, true);
-    }
 
-    /** Without {@code isListExact}, hosts cannot {@linkplain ReaderRestriction#hasExactReaders tell} that a list of clients is complete. */
-    public static byte[] encode(Environment environment, Identity owner, RecordBody body, boolean isListExact) {
         if ((body instanceof ServiceRecord) != (owner instanceof ServiceIdentity)) {
             throw new IllegalArgumentException(
                     "body does not have record type " + owner.getLookupTarget().getRecordType());
@@ -34,7 +30,7 @@ public final class BodyCodec {
         byte[] plaintext = body.encode();
         List<ClientPublicKey> clients = ((ServiceRecord) body).authorizedClients();
         if (clients != null) {
-            plaintext = ClientEnvelope.seal(environment, service, clients, isListExact, plaintext);
+            plaintext = ClientEnvelope.seal(environment, service, clients, plaintext);
         }
         return encrypt(environment, service.address(), plaintext);
     }

@@ -46,13 +46,9 @@ final class ClientEnvelope {
         return plaintext.length > 0 && Byte.toUnsignedInt(plaintext[0]) >= MARKER;
     }
 
-    /** With {@code isListExact}, the slots of the hosts and of the padding have padding tags. Otherwise their tags are random. */
-    static byte[] seal(
-            Environment environment,
-            ServiceIdentity service,
-            List<ClientPublicKey> clients,
-            boolean isListExact,
-            byte[] body) {
+    /** The slots of the hosts and of the padding have padding tags. */
+    static byte[] seal(Environment environment, ServiceIdentity service, List<ClientPublicKey> clients, byte[] body) {
+
         CryptoSuite crypto = environment.crypto();
         List<ClientPublicKey> recipients = new ArrayList<>(clients);
         recipients.add(service.deriveHostTarget(crypto).clientKey().derivePublicKey(crypto));
@@ -60,9 +56,8 @@ final class ClientEnvelope {
         byte[] contentKey = environment.generateRandomBytes(CONTENT_KEY_BYTES);
         byte[] tagKey = service.deriveHostTagKey(crypto);
         byte[] serviceKey = service.address().key().toByteArray();
-        IntToLongFunction paddingTag = slotIndex -> isListExact
-                ? computePaddingTag(crypto, tagKey, ephemeral.getPublicKey(), slotIndex)
-                : generateRandomTag(environment);
+        IntToLongFunction paddingTag =
+                slotIndex -> computePaddingTag(crypto, tagKey, ephemeral.getPublicKey(), slotIndex);
         List<byte[]> slots = new ArrayList<>();
         for (ClientPublicKey recipient : recipients) {
             byte[] publicKey = recipient.toByteArray();
@@ -151,11 +146,12 @@ final class ClientEnvelope {
     }
 
     private static byte[] applyMask(byte[] mask, byte[] contentKey) {
-        byte[] result = contentKey.clone();
-        for (int index = 0; index < result.length; index++) {
-            result[index] ^= mask[SLOT_ID_BYTES + index];
-        }
-        return result;
+        ByteReader maskReader = new ByteReader(mask).skip(SLOT_ID_BYTES);
+        ByteReader keyReader = new ByteReader(contentKey);
+        return new ByteWriter(CONTENT_KEY_BYTES)
+                .writeLong(keyReader.readLong() ^ maskReader.readLong())
+                .writeLong(keyReader.readLong() ^ maskReader.readLong())
+                .toByteArray();
     }
 
     static int getSlotCount(int recipientCount) {

@@ -8,22 +8,13 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /**
- * A master key's permission for {@code signingKey} to sign the service's records until an expiry. It permits only a range of
- * versions, which its issue time determines. So every record of a later delegation is newer than every record of this one.
+ * A master key's permission for {@code signingKey} to sign the service's records until an expiry. It signs only in the
+ * generation that equals its issue second, so every record of a later delegation is newer than every record of this one.
  */
 public record Delegation(
         byte[] masterKey, byte[] signingKey, long issuedAtSeconds, long expiresAtSeconds, byte[] signature) {
     /** The encoded size, without {@code masterKey}, which the record's header has. */
     public static final int BYTES = CryptoSuite.KEY_BYTES + 2 * Integer.BYTES + CryptoSuite.SIGNATURE_BYTES;
-
-    /** The versions of one delegation. With the 32 bits of the issue time, a version has the 53 bits that a header allows. */
-    private static final long VERSION_COUNT = 1L << 21;
-
-    /** Versions follow the clock through half of the range, which leaves the other half for more frequent publishes. */
-    public static final long CLOCK_VERSION_COUNT = VERSION_COUNT / 2;
-
-    /** The start of the delegations' range. Until twice that, it holds only the versions of restricted records of master keys. */
-    public static final long MIN_DELEGATED_VERSION = 1L << 48;
 
     private static final long MAX_SECONDS = (1L << Integer.SIZE) - 1;
 
@@ -67,44 +58,13 @@ public record Delegation(
         return expiresAtSeconds * 1000;
     }
 
-    public long getMinVersion() {
-        return issuedAtSeconds * VERSION_COUNT;
+    public long getGeneration() {
+        return issuedAtSeconds;
     }
 
-    public long getMaxVersion() {
-        return getMinVersion() + VERSION_COUNT - 1;
-    }
-
-    /** Returns whether {@code version} is above every version that counts milliseconds, as those of delegations since 1975 are. */
-    public static boolean isDelegatedVersion(long version) {
-        return version >= MIN_DELEGATED_VERSION;
-    }
-
-    /** Returns whether {@code version} is high enough to retire a delegation that was issued since 1979. */
-    public static boolean isRetiringVersion(long version) {
-        return version >= 2 * MIN_DELEGATED_VERSION;
-    }
-
-    /** Returns the first version of the delegation whose range contains {@code version}. */
-    public static long getRangeStart(long version) {
-        return version - version % VERSION_COUNT;
-    }
-
-    /** Returns the last version of the delegation whose range contains {@code version}. */
-    public static long getRangeEnd(long version) {
-        return getRangeStart(version) + VERSION_COUNT - 1;
-    }
-
-    /** Returns the lowest version that supersedes every delegation issued until {@code wallTimeMillis}. */
-    public static long getRevokingVersion(long wallTimeMillis) {
-        return (wallTimeMillis / 1000 + 1) * VERSION_COUNT;
-    }
-
-    /** Returns the version for a publish at {@code wallTimeMillis}, so that hosts without shared memory sign rising ones. */
-    public long getClockVersion(long wallTimeMillis) {
-        long validityMillis = getExpiresAtMillis() - getIssuedAtMillis();
-        long elapsedMillis = Math.min(Math.max(0, wallTimeMillis - getIssuedAtMillis()), validityMillis);
-        return getMinVersion() + elapsedMillis * CLOCK_VERSION_COUNT / validityMillis;
+    /** Returns the lowest generation that retires every delegation issued until {@code wallTimeMillis}. */
+    public static long computeRetiringGeneration(long wallTimeMillis) {
+        return wallTimeMillis / 1000 + 1;
     }
 
     /** The master key's clock may be ahead of the host's by the tolerated skew. */

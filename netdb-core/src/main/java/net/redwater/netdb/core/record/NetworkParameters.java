@@ -184,12 +184,24 @@ public final class NetworkParameters {
         return wallTimeMillis >= getExpiryMillis(header.type(), header.publishTimeMillis());
     }
 
-    public boolean isRetained(RecordHeader header, long wallTimeMillis) {
-        return wallTimeMillis < getLatestExpiryMillis(header) + 2 * maxClockSkewMillis();
+    /** Returns how long a replica keeps a header with a term, which is the fence of that term (T7). */
+    public long getFenceRetentionMillis() {
+        return computeFenceRetentionMillis(getLifetimeMillis(RecordType.SERVICE));
     }
 
-    /** Returns whether {@code header} has an expired version in the delegations' range, which a lower one may supersede. */
-    public boolean isObsoleteDelegatedVersion(RecordHeader header, long wallTimeMillis) {
+    public long computeFenceRetentionMillis(long lifetimeMillis) {
+        return TermRules.computeFenceRetention(
+                lifetimeMillis + maxClockSkewMillis(), lifetimeMillis + 2 * maxClockSkewMillis());
+    }
+
+    public boolean isRetained(RecordHeader header, long wallTimeMillis) {
+        long fenceExcessMillis =
+                header.rank().hasTerm() ? getFenceRetentionMillis() - getRetentionMillis(RecordType.SERVICE) : 0;
+        return wallTimeMillis < getLatestExpiryMillis(header) + 2 * maxClockSkewMillis() + fenceExcessMillis;
+    }
+
+    /** Returns whether {@code header} has expired, and a record of a lower rank may supersede it. */
+    public boolean isObsolete(RecordHeader header, long wallTimeMillis) {
         return VersionTerms.of(header).isObsolete(wallTimeMillis);
     }
 
@@ -207,7 +219,7 @@ public final class NetworkParameters {
 
     /** Like {@link #isNewer(SignedRecord, SignedRecord, long)}, but false where only the header hashes could decide. */
     public boolean isNewer(VersionTerms first, VersionTerms second, long wallTimeMillis) {
-        return first.version() > second.version()
+        return first.rank().isAbove(second.rank())
                 ? !isResumedAfter(second, first, wallTimeMillis)
                 : isResumedAfter(first, second, wallTimeMillis);
     }
@@ -217,7 +229,7 @@ public final class NetworkParameters {
      * with {@code previousMillis}. While most clocks are behind, a version can expire before the predecessors that it supersedes.
      */
     public long computeResumeExpiryMillis(RecordHeader header, long previousMillis, Clock clock) {
-        if (!Delegation.isDelegatedVersion(header.version())) {
+        if (!TermRules.mayYield(header.rank())) {
             return header.expiresAtMillis();
         }
         long rewindMillis = Math.max(0, -clock.getRecentAdjustmentMillis(getRetentionMillis(header.type())));

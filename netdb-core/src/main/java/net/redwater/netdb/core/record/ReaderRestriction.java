@@ -1,8 +1,6 @@
 package net.redwater.netdb.core.record;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
@@ -38,16 +36,6 @@ public record ReaderRestriction(byte[] ephemeralKey, List<Long> hostTags) {
     /** Returns whether a record for {@code clients}, or for everyone if null, would have a reader that this one lacks. */
     public boolean isWidenedBy(CryptoSuite crypto, ServiceIdentity service, @Nullable List<ClientPublicKey> clients) {
         return clients == null || !hostTags.containsAll(withReaders(crypto, service, clients).hostTags);
-    }
-
-    /** Returns whether the record has no other readers than {@code clients}. False if its tags cannot show that. */
-    public boolean hasExactReaders(CryptoSuite crypto, ServiceIdentity service, List<ClientPublicKey> clients) {
-        byte[] tagKey = service.deriveHostTagKey(crypto);
-        Set<Long> expectedTags = new HashSet<>(withReaders(crypto, service, clients).hostTags);
-        for (int slotIndex = clients.size(); slotIndex < ClientEnvelope.getSlotCount(clients.size() + 1); slotIndex++) {
-            expectedTags.add(ClientEnvelope.computePaddingTag(crypto, tagKey, ephemeralKey, slotIndex));
-        }
-        return expectedTags.equals(new HashSet<>(hostTags));
     }
 
     /** Returns a restriction with this one's ephemeral key, whose readers are exactly {@code clients}. */

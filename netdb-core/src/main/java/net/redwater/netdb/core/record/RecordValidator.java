@@ -21,9 +21,9 @@ public final class RecordValidator {
         this.parameters = parameters;
     }
 
-    /** Returns the record in {@code bytes} if it is authentic and has not expired. */
+    /** Returns the record or the claim in {@code bytes} if it is authentic and has not expired. */
     public SignedRecord validateLive(byte[] bytes) throws InvalidRecordException {
-        SignedRecord record = validateAuthentic(bytes);
+        SignedRecord record = validateHeader(bytes);
         long publishTimeMillis = record.getHeader().publishTimeMillis();
         requireLifetime(
                 record.getHeader(),
@@ -55,6 +55,40 @@ public final class RecordValidator {
      * lifetime is that of an earlier network file.
      */
     public SignedRecord validateAuthentic(byte[] bytes) throws InvalidRecordException {
+        SignedRecord record = validateHeader(bytes);
+        require(!record.isClaim(), RejectionReason.WRONG_KEY);
+        return record;
+    }
+
+    /** Like {@link #validateAuthentic}, but also accepts a claim. */
+    public SignedRecord validateHeader(byte[] bytes) throws InvalidRecordException {
+        SignedRecord record = validateSignatures(bytes);
+        // After the signature, so that FUTURE_DATED proves that the owner's clock and ours disagree.
+        require(!isFutureDated(record.getHeader()), RejectionReason.FUTURE_DATED);
+        return record;
+    }
+
+    /**
+     * Like {@link #validateHeader}, for a header that a replica shows its owner. One that was signed before the time was set back still
+     * fences a term, so it counts. A generation in the future does not: adopting it would retire delegations that are yet to be issued.
+     */
+    public SignedRecord validateShownHeader(byte[] bytes) throws InvalidRecordException {
+        SignedRecord record = validateSignatures(bytes);
+        RecordHeader header = record.getHeader();
+        long maxGeneration =
+                Delegation.computeRetiringGeneration(clock.getWallTimeMillis() + parameters.maxClockSkewMillis());
+        require(
+                !isFutureDated(header)
+                        || (header.type() == RecordType.SERVICE && header.rank().generation() <= maxGeneration),
+                RejectionReason.FUTURE_DATED);
+        return record;
+    }
+
+    public boolean isFutureDated(RecordHeader header) {
+        return header.publishTimeMillis() > clock.getWallTimeMillis() + parameters.maxClockSkewMillis();
+    }
+
+    private SignedRecord validateSignatures(byte[] bytes) throws InvalidRecordException {
         require(bytes.length <= SignedRecord.MAX_BYTES, RejectionReason.OVERSIZED);
         SignedRecord record;
         try {
@@ -70,18 +104,13 @@ public final class RecordValidator {
         if (delegation != null) {
             validateDelegation(header, delegation);
         }
-        // After the signature, so that FUTURE_DATED proves that the owner's clock and ours disagree.
-        require(
-                header.publishTimeMillis() <= clock.getWallTimeMillis() + parameters.maxClockSkewMillis(),
-                RejectionReason.FUTURE_DATED);
+
         return record;
     }
 
     private void validateDelegation(RecordHeader header, Delegation delegation) throws InvalidRecordException {
         require(delegation.hasValidSignature(crypto), RejectionReason.DELEGATION_FORGED);
-        require(
-                delegation.getMinVersion() <= header.version() && header.version() <= delegation.getMaxVersion(),
-                RejectionReason.VERSION_NOT_DELEGATED);
+        require(header.rank().generation() == delegation.getGeneration(), RejectionReason.VERSION_NOT_DELEGATED);
         require(header.expiresAtMillis() <= delegation.getExpiresAtMillis(), RejectionReason.DELEGATION_EXPIRED);
         // The record may have been saved under a larger max_clock_skew.
         require(
@@ -94,6 +123,12 @@ public final class RecordValidator {
             NetworkParameters parameters, Identity owner, @Nullable RecordBody body, long wallTimeMillis) {
         if (body != null && body.findLivePart(wallTimeMillis) == null) {
             return RejectionReason.ENTRY_POINTS_EXPIRED;
+        }
+        if (owner instanceof ServiceIdentity service
+                && service.isPrivate()
+                && body instanceof ServiceRecord record
+                && record.authorizedClients() == null) {
+            return RejectionReason.LIST_REQUIRED;
         }
         Delegation delegation = owner.delegation();
         if (delegation == null) {

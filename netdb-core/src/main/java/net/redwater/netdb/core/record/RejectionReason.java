@@ -21,13 +21,16 @@ public enum RejectionReason {
     DELEGATION_FUTURE_DATED(
             13, "the delegation's issue time is in the future; check the clock of the master key's host"),
     DELEGATION_SUPERSEDED(14, "a newer delegation, or a withdrawal by the master key, has superseded this delegation"),
-    VERSION_NOT_DELEGATED(15, "the record's version is outside the range that its delegation permits"),
-    VERSIONS_EXHAUSTED(16, "a record has the highest version that this key may sign; create a new delegation"),
+    VERSION_NOT_DELEGATED(15, "the record's generation is not that of its delegation"),
+    VERSIONS_EXHAUSTED(16, "a record or a claim has the highest term that this key may sign; create a new delegation"),
     NOT_AUTHORIZED(17, "the service admits only authorized clients, and this lookup has no client key that it lists"),
     READERS_WIDENED(
             18,
             "the service is restricted to authorized clients, and this record would admit others, or is a standby's whose list no record confirms;"
-                    + " give the current list, or widen it explicitly with --widen-readers, \"widen_readers\": true or ReaderPolicy.WIDEN");
+                    + " give the current list, or widen it explicitly with --widen-readers, \"widen_readers\": true or ReaderPolicy.WIDEN"),
+    LIST_REQUIRED(
+            19,
+            "the key file marks the service as private, and this record has no list of authorized clients; give the list");
 
     private final int code;
     private final String description;

@@ -14,13 +14,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delegation null for the master key. A delegated key's {@code seed} reveals nothing of the master key's. It starts
  *     with the service's host tag key, and its other 128 bits are its own.
+ * @param isPrivate whether the key signs only records with a list of authorized clients. Its delegations inherit that.
  */
 public record ServiceIdentity(
         byte[] seed,
         SigningKeyPair signingKeyPair,
         ServiceAddress address,
-        @Nullable Delegation delegation) implements Identity {
+        @Nullable Delegation delegation,
+        boolean isPrivate)
+        implements Identity {
     private static final int HOST_TAG_KEY_BYTES = 16;
+
+    /** The last byte of an encoded key that is private. Any other key has an even length. */
+    private static final int PRIVATE_FLAG = 1;
+
+    public ServiceIdentity(
+            byte[] seed, SigningKeyPair signingKeyPair, ServiceAddress address, @Nullable Delegation delegation) {
+        this(seed, signingKeyPair, address, delegation, false);
+    }
 
     /** Returns the master key of {@code seed}. */
     public static ServiceIdentity derive(CryptoSuite crypto, byte[] seed) {
@@ -31,6 +42,9 @@ public record ServiceIdentity(
 
     /** Reverses {@link #encode}, or throws {@link MalformedMessageException}. */
     public static ServiceIdentity decode(CryptoSuite crypto, byte[] bytes) {
+        if (bytes.length % 2 == 1 && bytes[bytes.length - 1] == PRIVATE_FLAG) {
+            return decode(crypto, Arrays.copyOf(bytes, bytes.length - 1)).withPrivateFlag();
+        }
         if (bytes.length == SEED_BYTES) {
             return derive(crypto, bytes);
         }
@@ -50,14 +64,16 @@ public record ServiceIdentity(
 
     /** Returns the private key: the seed of a master key, or a delegated key's with its address and delegation. */
     public byte[] encode() {
-        return delegation == null
-                ? seed
-                : delegation
-                        .write(new ByteWriter()
-                                .writeBytes(seed)
-                                .writeBytes(delegation.masterKey())
-                                .writeBytes(address.getSecret()))
-                        .toByteArray();
+        ByteWriter writer = new ByteWriter().writeBytes(seed);
+        if (delegation != null) {
+            delegation.write(writer.writeBytes(delegation.masterKey()).writeBytes(address.getSecret()));
+        }
+        return (isPrivate ? writer.writeU8(PRIVATE_FLAG) : writer).toByteArray();
+    }
+
+    /** Returns this key for a service that is never published without a list of authorized clients. */
+    public ServiceIdentity withPrivateFlag() {
+        return new ServiceIdentity(seed, signingKeyPair, address, delegation, true);
     }
 
     /**
@@ -83,7 +99,8 @@ public record ServiceIdentity(
                         signingKeyPair,
                         keyPair.publicKey(),
                         issuedAt.getEpochSecond(),
-                        expiresAt.getEpochSecond()));
+                        expiresAt.getEpochSecond()),
+                isPrivate);
     }
 
     /** Returns the target with which hosts that share this key can read each other's records, whoever else is authorized. */

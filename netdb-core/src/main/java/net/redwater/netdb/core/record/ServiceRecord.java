@@ -30,9 +30,10 @@ public record ServiceRecord(
     /** In the count of entry points: extension fields follow it, after their length. */
     private static final int EXTENSIONS_FLAG = 0x80;
 
-    private static final int ENVELOPE_BYTES = SignedRecord.OVERHEAD_BYTES + BodyCodec.ENCRYPTION_OVERHEAD_BYTES;
+    private static final int ENVELOPE_BYTES =
+            SignedRecord.OVERHEAD_BYTES + Rank.TERM_BYTES + BodyCodec.ENCRYPTION_OVERHEAD_BYTES;
 
-    /** Throws {@link IllegalArgumentException} for more than 16 entry points or 127 clients, or a signed record over 4 KiB. */
+    /** Throws {@link IllegalArgumentException} for more than 16 entry points or 127 clients, or a signed record over {@link SignedRecord#MAX_BYTES}. */
     public ServiceRecord {
         if (entryPoints.size() > MAX_ENTRY_POINTS) {
             throw new IllegalArgumentException(

@@ -6,11 +6,12 @@ import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
-/** A well-formed record: header, signature and body. Only {@link RecordValidator} tells whether it is valid. Immutable. */
+/** A well-formed record or claim: header, signature and body. Only {@link RecordValidator} tells whether it is valid. Immutable. */
 public final class SignedRecord {
-    public static final int MAX_BYTES = 4096;
+    /** 4 KiB, and a term. */
+    public static final int MAX_BYTES = 4096 + Rank.TERM_BYTES;
 
-    /** The size of a record with an empty body and no delegation. */
+    /** The size of a record with an empty body, no term and no delegation. */
     public static final int OVERHEAD_BYTES = RecordHeader.BYTES + CryptoSuite.SIGNATURE_BYTES;
 
     /** A service's withdrawal that has a body starts with this many zeros, in place of a random salt. */
@@ -28,8 +29,11 @@ public final class SignedRecord {
         this.bytes = bytes;
         header = RecordHeader.read(reader);
         reader.skip(CryptoSuite.SIGNATURE_BYTES);
+        if (header.rank().isClaim()) {
+            reader.requireEnd();
+        }
         key = RecordKey.derive(crypto, header.type(), header.publicKey());
-        stamp = new VersionStamp(header.version(), new ByteReader(crypto.hash(header.encode())).readLong());
+        stamp = new VersionStamp(header.rank(), new ByteReader(crypto.hash(header.encode())).readLong());
     }
 
     /** Parses {@code bytes} without checking the signature, or throws {@link MalformedMessageException}. */
@@ -37,7 +41,7 @@ public final class SignedRecord {
         return new SignedRecord(crypto, bytes);
     }
 
-    /** Signs a record with the network's full lifetime, or until its delegation expires. An empty {@code body} withdraws. */
+    /** Signs a record without a term, with the network's full lifetime, or until its delegation expires. An empty {@code body} withdraws. */
     public static SignedRecord sign(
             CryptoSuite crypto,
             NetworkParameters parameters,
@@ -45,15 +49,16 @@ public final class SignedRecord {
             long version,
             long publishTimeMillis,
             byte[] body) {
-        return sign(crypto, parameters, owner, version, publishTimeMillis, 0, body);
+        return sign(crypto, parameters, owner, TermRules.convertVersion(version), false, publishTimeMillis, 0, body);
     }
 
-    /** Also states {@code rewindMillis}, a recent backward step of the network's time. */
+    /** Signs a record or a claim. {@code rewindMillis} is a recent backward step of the network's time. */
     public static SignedRecord sign(
             CryptoSuite crypto,
             NetworkParameters parameters,
             Identity owner,
-            long version,
+            Rank rank,
+            boolean retained,
             long publishTimeMillis,
             long rewindMillis,
             byte[] body) {
@@ -63,7 +68,8 @@ public final class SignedRecord {
                         parameters.networkId(),
                         type,
                         delegation == null ? owner.signingKeyPair().publicKey() : delegation.masterKey(),
-                        version,
+                        rank,
+                        retained,
                         publishTimeMillis,
                         Math.min(
                                 parameters.getExpiryMillis(type, publishTimeMillis),
@@ -104,6 +110,11 @@ public final class SignedRecord {
 
     public int getBodyOffset() {
         return header.getByteCount() + CryptoSuite.SIGNATURE_BYTES;
+    }
+
+    /** Returns whether this header only claims its term. No lookup returns it. */
+    public boolean isClaim() {
+        return header.rank().isClaim();
     }
 
     /** Returns whether the owner published this version to supersede its older ones with nothing. */

@@ -1,37 +1,32 @@
 package net.redwater.netdb.core.record;
 
-/**
- * The fields that decide whether a record supersedes one of a higher version (R2).
- *
- * @param signerMaxVersion the highest version that the record's key may sign
- */
-public record VersionTerms(long version, long publishTimeMillis, long expiresAtMillis, long signerMaxVersion) {
+/** The fields that decide whether a record supersedes one of a higher rank (R2). */
+public record VersionTerms(Rank rank, long publishTimeMillis, long expiresAtMillis, boolean isMasterKey) {
     public static VersionTerms of(RecordHeader header) {
-        Delegation delegation = header.delegation();
         return new VersionTerms(
-                header.version(),
-                header.publishTimeMillis(),
-                header.getLatestExpiryMillis(),
-                delegation == null ? RecordHeader.MAX_INTEGER : delegation.getMaxVersion());
+                header.rank(), header.publishTimeMillis(), header.getLatestExpiryMillis(), header.delegation() == null);
     }
 
     public VersionTerms withExpiry(long newExpiresAtMillis) {
-        return new VersionTerms(version, publishTimeMillis, newExpiresAtMillis, signerMaxVersion);
+        return new VersionTerms(rank, publishTimeMillis, newExpiresAtMillis, isMasterKey);
     }
 
-    /** Returns whether this version is in the delegations' range and has expired, so that a lower one may follow it. */
+    /** Returns whether this record has expired, and a lower one may follow it. */
     public boolean isObsolete(long wallTimeMillis) {
-        return Delegation.isDelegatedVersion(version) && expiresAtMillis <= wallTimeMillis;
+        return TermRules.mayYield(rank) && expiresAtMillis <= wallTimeMillis;
     }
 
     /**
-     * Returns whether this record supersedes {@code earlier} even with a lower version. Versions in the delegations' range run ahead
-     * of the clock, so they fall once the network has deleted a record, which a reader or a replica that was away may still hold.
-     * This record must be dated after {@code earlier} has expired on every clock. No date helps a key that {@code earlier} retires.
+     * Returns whether this record supersedes {@code earlier} even with a lower rank. Ranks can fall once the network has deleted a record,
+     * which a reader or a replica that was away may still hold. This record must be dated after {@code earlier} has expired on every clock.
      */
     public boolean isResumedAfter(VersionTerms earlier, long wallTimeMillis, long maxClockSkewMillis) {
         return earlier.isObsolete(wallTimeMillis)
-                && publishTimeMillis >= earlier.expiresAtMillis + maxClockSkewMillis
-                && signerMaxVersion >= earlier.version;
+                && TermRules.isResumedAfter(
+                        rank,
+                        publishTimeMillis,
+                        isMasterKey,
+                        earlier.rank,
+                        earlier.expiresAtMillis + maxClockSkewMillis);
     }
 }

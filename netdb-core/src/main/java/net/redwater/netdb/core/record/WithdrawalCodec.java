@@ -19,13 +19,12 @@ public final class WithdrawalCodec {
 
     private WithdrawalCodec() {}
 
-    /** {@code announcedVersion} is the version with which a master key is about to repeat the withdrawal, or 0. */
+    /** {@code announcedVersion} is 0, or in format 1 the version with which a master key was about to repeat the withdrawal. */
     public record Content(List<ReaderRestriction> restrictions, long announcedVersion) {}
 
-    /** A body with no restriction states that the signer has neither looked the record up nor remembers one. */
-    public static byte[] encode(Environment environment, ServiceAddress address, Content content) {
+    public static byte[] encode(Environment environment, ServiceAddress address, List<ReaderRestriction> restrictions) {
         Map<String, ReaderRestriction> restrictionsByKey = new TreeMap<>();
-        for (ReaderRestriction restriction : content.restrictions()) {
+        for (ReaderRestriction restriction : restrictions) {
             restrictionsByKey.merge(
                     HexFormat.of().formatHex(restriction.ephemeralKey()), restriction, WithdrawalCodec::intersectTags);
         }
@@ -36,7 +35,7 @@ public final class WithdrawalCodec {
         plaintext.writeList(
                 distinctRestrictions,
                 restriction -> padTags(environment, restriction).write(plaintext));
-        plaintext.writeLong(content.announcedVersion());
+
         return new ByteWriter()
                 .writeBytes(new byte[SignedRecord.WITHDRAWAL_PREFIX_BYTES])
                 .writeBytes(BodyCodec.encrypt(environment, address, plaintext.toByteArray()))
@@ -55,8 +54,9 @@ public final class WithdrawalCodec {
                     address,
                     body.skip(SignedRecord.WITHDRAWAL_PREFIX_BYTES).readRemainingBytes()));
             List<ReaderRestriction> restrictions = plaintext.readList(() -> ReaderRestriction.read(plaintext));
-            boolean hasAnnouncement =
-                    plaintext.getRemaining() > 0 && withdrawal.getHeader().delegation() == null;
+            boolean hasAnnouncement = plaintext.getRemaining() > 0
+                    && withdrawal.getHeader().delegation() == null
+                    && !withdrawal.getHeader().rank().hasTerm();
             return new Content(restrictions, hasAnnouncement ? plaintext.readLong() : 0);
         } catch (MalformedMessageException exception) {
             return new Content(List.of(ReaderRestriction.UNKNOWN), 0);

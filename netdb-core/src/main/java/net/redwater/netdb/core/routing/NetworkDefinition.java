@@ -81,12 +81,18 @@ public record NetworkDefinition(
         return RoutingKey.derive(crypto, parameters.networkId(), key, epoch);
     }
 
+    /** Returns the key under which replicas store {@code record}, which may be a claim. */
+    public RoutingKey getRoutingKey(CryptoSuite crypto, SignedRecord record, long epoch) {
+        RoutingKey routingKey = getRoutingKey(crypto, record.getKey(), epoch);
+        return record.isClaim() ? routingKey.toggleClaimBit() : routingKey;
+    }
+
     /** Returns the routing key under which a reader asks for {@code key} when its clock shows {@code wallTimeMillis}. */
     public RoutingKey getRoutingKeyAt(CryptoSuite crypto, RecordKey key, long wallTimeMillis) {
         return getRoutingKey(crypto, key, epochSchedule.getEpoch(key, wallTimeMillis));
     }
 
-    /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), oldest first. */
+    /** Returns the routing key of every epoch in which a reader may need {@code record} (R3), or a claim may meet a fence (T8), oldest first. */
     public List<RoutingKey> getRoutingKeys(CryptoSuite crypto, SignedRecord record) {
         return getRoutingKeys(crypto, record, parameters.getLatestExpiryMillis(record.getHeader()));
     }
@@ -96,12 +102,15 @@ public record NetworkDefinition(
         RecordHeader header = record.getHeader();
         // A version may inherit a publish time that is one skew ahead of its signer, and a reader may be another
         // behind.
-        long startMillis = header.publishTimeMillis() - 2 * parameters.maxClockSkewMillis();
+        long startMillis = header.publishTimeMillis()
+                - (record.isClaim()
+                        ? parameters.computeFenceRetentionMillis(expiresAtMillis - header.publishTimeMillis())
+                        : 2 * parameters.maxClockSkewMillis());
         long endMillis = expiresAtMillis + parameters.maxClockSkewMillis();
         return LongStream.rangeClosed(
                         epochSchedule.getEpoch(record.getKey(), startMillis),
                         epochSchedule.getEpoch(record.getKey(), endMillis))
-                .mapToObj(epoch -> getRoutingKey(crypto, record.getKey(), epoch))
+                .mapToObj(epoch -> getRoutingKey(crypto, record, epoch))
                 .toList();
     }
 }

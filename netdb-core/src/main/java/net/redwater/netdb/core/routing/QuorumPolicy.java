@@ -64,6 +64,20 @@ public final class QuorumPolicy {
         return Quorum.areMet(getConfirmedReadQuorums(groups), answered);
     }
 
+    /** Returns whether the grants fence every save and catch-up, and include an honest member of every confirmed save (T3). */
+    public static boolean isConfirmedClaim(ReplicaGroups groups, Predicate<Contact> granted) {
+        return Quorum.areMet(getConfirmedClaimQuorums(groups), granted);
+    }
+
+    /** Returns a save that is also a confirmed read. Each quorum counts a member once, so that a fan-out can await it. */
+    public static List<Quorum> getConfirmedClaimQuorums(ReplicaGroups groups) {
+        List<Quorum> quorums = new ArrayList<>(getConfirmedReadQuorums(groups));
+        quorums.add(new Quorum(
+                groups.closest(), Math.max(MIN_REPLICA_COUNT, groups.closest().size() / 2 + 1)));
+        quorums.add(new Quorum(groups.senior(), (groups.senior().size() + 1) / 2));
+        return quorums;
+    }
+
     /**
      * Returns half of each group, and more than half of both together, where a member of both counts twice. A majority of the
      * distinct replicas would not survive a table change that alters the overlap of the groups (R8).

@@ -20,6 +20,11 @@ public record RoutingKey(long position, long suffix) implements Comparable<Routi
         return new RoutingKey(reader.readLong(), reader.readLong());
     }
 
+    /** Converts between the key of a service's record and that of its claims. Both have the same position, and so the same replicas. */
+    public RoutingKey toggleClaimBit() {
+        return new RoutingKey(position, suffix ^ 1);
+    }
+
     public void write(ByteWriter writer) {
         writer.writeLong(position).writeLong(suffix);
     }

@@ -15,6 +15,8 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
@@ -27,11 +29,11 @@ class AttestationCodecTest {
         ProxyQuery proxyQuery = new ProxyQuery(
                 routingKey,
                 generateBytes(random, ProxyQuery.NONCE_BYTES),
-                new VersionStamp(seed, 2),
+                new VersionStamp(seed & RecordHeader.MAX_INTEGER, 2),
                 random.nextInt(101));
         AttestQuery attestQuery = new AttestQuery(
                 new Challenge(routingKey, generateBytes(random, MerkleTree.NODE_BYTES)),
-                new VersionStamp(seed, 1),
+                new VersionStamp(new Rank(random.nextInt(2), 1, 2, seed & RecordHeader.MAX_INTEGER), 1),
                 random.nextInt(AttestQuery.MAX_LOOKUP_COUNT + 1));
         AttestReply reply = new AttestReply(generateAttestation(random), BatchWindow.clampMillis(seed));
         ProxyAnswer answer = generateAnswer(random);
@@ -85,7 +87,7 @@ class AttestationCodecTest {
     private static Attestation generateAttestation(RandomGenerator random) {
         return new Attestation(
                 new DirectoryReply.Answer(
-                        new VersionStamp(random.nextLong(), random.nextLong()),
+                        new VersionStamp(new Rank(random.nextInt(2), 1, 2, 3), random.nextLong()),
                         random.nextInt(1, 4),
                         random.nextBoolean(),
                         new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101)),

@@ -103,7 +103,7 @@ class AttesterTest {
         DirectoryReply.Answer answer = new DirectoryReply.Answer(
                 VersionStamp.NONE, ReplicaGroups.ALL_GROUPS, new Referral(200, 100), TIME_MILLIS);
 
-        assertThat(200 * 176.0 / requestAttestation(answer).intervalMillis()).isBetween(128 * 0.39, 128 * 0.41);
+        assertThat(200 * 190.0 / requestAttestation(answer).intervalMillis()).isBetween(128 * 0.39, 128 * 0.41);
     }
 
     @Test

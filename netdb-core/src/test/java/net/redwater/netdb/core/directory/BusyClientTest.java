@@ -184,7 +184,7 @@ class BusyClientTest {
             router.handlerOverrides.put(RequestType.STORE, request -> {
                 StoreQuery query = StoreQuery.decode(request.getPayload());
                 int paidBits = ProofOfWork.countBits(fixture.records.crypto, query);
-                if (paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 4) {
+                if (!query.isClaim() && paidBits < priceBits.getAndUpdate(bits -> Math.max(bits, paidBits + 1)) + 4) {
                     refusedQueries.add(request);
                     request.refuse(new DirectoryReply.Busy(2000, priceBits.get(), false).encode());
                 } else {

@@ -13,9 +13,11 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -48,6 +50,7 @@ class ClientTest {
                 "DELEGATION_SUPERSEDED",
                 "VERSIONS_EXHAUSTED",
                 "NOT_AUTHORIZED",
+                "LIST_REQUIRED",
                 "READERS_WIDENED"
             })
     void refusesAnInvalidRecordThatEveryReplicaServes(RejectionReason reason) {
@@ -158,14 +161,15 @@ class ClientTest {
     @Test
     @KnownIssue(bug = "I-57", failure = "lookup after the holders of the unsaved version have crashed")
     void restartedClientFindsARecordAfterReadingAnUnsavedVersion() {
-        fixture.publish(1);
+        Publisher publisher = fixture.clientRouter.createPublisher();
+        fixture.publish(publisher, 1);
         List<DirectoryFixture.Router> holders = closest.subList(0, 2);
         holders.forEach(holder -> holder.handlerOverrides.put(RequestType.RECONCILE, request -> {}));
         for (DirectoryFixture.Router replica : closest.subList(2, 8)) {
             replica.handlerOverrides.put(RequestType.STORE, request -> {});
             replica.handlerOverrides.put(RequestType.FLOOD, request -> {});
         }
-        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(fixture.publish(publisher, 2)).isInstanceOf(OperationResult.Unavailable.class);
         closest.subList(5, 8).forEach(replica -> replica.handlerOverrides.put(RequestType.LOOKUP, request -> {}));
         fixture.assertFound(2, true);
         closest.forEach(replica -> replica.handlerOverrides.clear());
@@ -193,6 +197,21 @@ class ClientTest {
                     .isEqualTo(new OperationResult.Unavailable(
                             "the replicas hold an older version than this client has seen"));
         }
+    }
+
+    /** The reader cannot tell this record from one that its expired version has superseded. */
+    @Test
+    void readerDoesNotDenyALiveRecordBelowAnExpiredVersion() {
+        long lifetimeMillis = TestRecords.PARAMETERS.serviceLifetimeMillis();
+        serveEverywhere(fixture.records.signRank(
+                fixture.records.service, new Rank(0, 2, 0, 1), nowMillis - lifetimeMillis - 1000));
+        assertThat(fixture.lookup()).isEqualTo(new OperationResult.NotFound(true));
+
+        serveEverywhere(fixture.records.signRank(fixture.records.service, new Rank(0, 1, 0, 1), nowMillis - 2000));
+
+        assertThat(fixture.lookup())
+                .isEqualTo(new OperationResult.Unavailable(
+                        "the replicas hold an older version than this client has seen"));
     }
 
     @Test

@@ -49,7 +49,7 @@ class ConcurrentCallsTest extends HostingTestBase {
 
     @Test
     void masterKeysSavedWithdrawalIsNotSignedAgainAboveALaterOne() {
-        // The withdrawal of a public record needs no tie-breaker.
+
         assertSaved(host.publishOnce(createBody(1)));
         fixture.advanceTime(LIFETIME_MILLIS + 10_000);
 
@@ -59,7 +59,7 @@ class ConcurrentCallsTest extends HostingTestBase {
 
     @Test
     void savedWithdrawalIsNotSignedAgainAboveALaterOne() {
-        // A master key's withdrawal of a private record would also sign a tie-breaker.
+
         ServiceIdentity key = delegateKey();
         assertSaved(new Host(key).publishOnce(createRestrictedBody(1, 0)));
         fixture.advanceTime(LIFETIME_MILLIS + 10_000);
@@ -71,15 +71,21 @@ class ConcurrentCallsTest extends HostingTestBase {
     @Test
     void burstOfRestrictedPublishesSealsFewOfItsRecords() {
         Host delegatedHost = new Host(delegateKey());
-        long firstVersion = assertSaved(delegatedHost.publishOnce(createRestrictedBody(0, 0)));
+        assertSaved(delegatedHost.publishOnce(createRestrictedBody(0, 0)));
 
         IntStream.rangeClosed(1, 200).forEach(index -> delegatedHost.startPublish(createRestrictedBody(index, 0)));
-        fixture.advanceTime(10_000);
+        Set<Long> signedVersions = new HashSet<>();
+        fixture.network
+                .getScheduler()
+                .runUntil(
+                        () -> {
+                            signedVersions.add(delegatedHost.publisher.getLastVersion());
+                            return delegatedHost.results.size() == 200;
+                        },
+                        10_000);
 
         assertThat(delegatedHost.results).hasSize(200).hasOnlyElementsOfType(OperationResult.Saved.class);
-        assertThat(delegatedHost.publisher.getVersionFloor() - firstVersion)
-                .as("signed versions")
-                .isLessThan(10);
+        assertThat(signedVersions).as("signed versions").hasSizeLessThan(10);
         assertThat(findTunnelId()).isEqualTo(200);
     }
 
@@ -92,7 +98,7 @@ class ConcurrentCallsTest extends HostingTestBase {
                 .getScheduler()
                 .runUntil(
                         () -> {
-                            versionsBetweenTasks.add(host.publisher.getVersionFloor());
+                            versionsBetweenTasks.add(host.publisher.getLastVersion());
                             return host.results.size() == 50;
                         },
                         10_000);
@@ -129,7 +135,7 @@ class ConcurrentCallsTest extends HostingTestBase {
 
     private static void assertFirstSignaturesSaved(List<OperationResult> results, long startMillis) {
         assertThat(results).hasSize(3).hasOnlyElementsOfType(OperationResult.Saved.class);
-        // The last call starts after 1400 ms. Its lookup and the clock offset of the service add at most 2500 ms.
+        // The last call starts after 1400 ms. Its claim and the clock offset of the service add at most 2500 ms.
         assertThat(results.stream()
                         .map(result -> result.getServedRecord().getHeader().publishTimeMillis()))
                 .as("publish times, which a further signature would advance")

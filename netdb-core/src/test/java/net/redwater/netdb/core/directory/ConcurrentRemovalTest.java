@@ -11,7 +11,6 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,22 +31,28 @@ class ConcurrentRemovalTest extends HostingTestBase {
                         ? master
                         : fixture.records.delegate(fixture.getWallMillis(), validityHours * 3_600_000));
         Set<OperationResult.Status> secondStatuses = new HashSet<>();
-        // A tie needs random hashes in one order, so the 18 delays repeat until one has occurred.
-        for (int round = 0; round < 18 || (round < 90 && secondStatuses.size() < 2); round++) {
-            int delayMillis = round % 18 * 50;
+        for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
             publishFullList();
+
             firstHost.publisher.publishService(createRestrictedBody(2, 0, 2), policy, firstHost.results::add);
             fixture.advanceTime(delayMillis);
             secondHost.startPublish(createRestrictedBody(99, 0, 1));
             fixture.advanceTime(10_000);
 
-            assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
-            assertSaved(firstHost.results.get(0));
-            secondStatuses.add(secondHost.results.get(0).getStatus());
+            OperationResult secondResult = secondHost.results.get(0);
+            secondStatuses.add(secondResult.getStatus());
+            if (policy == ReaderPolicy.KEEP_RESTRICTION && secondResult instanceof OperationResult.Saved) {
+                assertThat(firstHost.results).containsExactly(WIDENED);
+                assertThat(findTunnelIdAs(2)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+            } else {
+                assertSaved(firstHost.results.get(0));
+                assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
+            }
         }
+
         assertThat(secondStatuses)
-                .as("results of the second host, whose record has the higher hash in some ties")
-                .containsExactlyInAnyOrder(OperationResult.Status.REJECTED, OperationResult.Status.UNAVAILABLE);
+                .as("results of the second host, which holds the term and comes first in some rounds")
+                .containsExactlyInAnyOrder(OperationResult.Status.REJECTED, OperationResult.Status.SAVED);
     }
 
     @ParameterizedTest(name = "the shorter list is first: {0}")
@@ -90,28 +95,35 @@ class ConcurrentRemovalTest extends HostingTestBase {
         Runnable withdrawal = () -> secondHost.publisher.withdraw(secondHost.results::add);
         for (int delayMillis = 0; delayMillis < 900; delayMillis += 50) {
             publishFullList();
-            long retiringVersion = Delegation.getRevokingVersion(fixture.getWallMillis() - 1000);
+            long retiringGeneration = Delegation.computeRetiringGeneration(fixture.getWallMillis());
             (isWithdrawalFirst ? withdrawal : removal).run();
             fixture.advanceTime(delayMillis);
             (isWithdrawalFirst ? removal : withdrawal).run();
             fixture.advanceTime(10_000);
 
             assertSaved(firstHost.results.get(0));
-            assertThat(assertSaved(secondHost.results.get(0))).isGreaterThanOrEqualTo(retiringVersion);
+            assertSaved(secondHost.results.get(0));
+            assertThat(secondHost
+                            .results
+                            .get(0)
+                            .getServedRecord()
+                            .getHeader()
+                            .rank()
+                            .generation())
+                    .isGreaterThanOrEqualTo(retiringGeneration);
             assertThat(secondHost.publishOnce(createRestrictedBody(99, 0, 1, 2)))
                     .isEqualTo(WIDENED);
         }
     }
 
-    /** The second store has the retiring version, which the first announces. */
     @Test
-    void savedRemovalOutlastsAWithdrawalWhoseSecondStoreIsDelayed() {
+    void savedRemovalOutlastsAWithdrawalWhoseStoreIsDelayed() {
         createHosts(master);
         publishFullList();
         firstHost.dropRequests(RequestType.STORE);
         firstHost.startPublish(createRestrictedBody(2, 0, 2));
         secondHost.publisher.withdraw(secondHost.results::add);
-        awaitRetiringVersionAndDropIt();
+        awaitWithdrawalAndDropIt();
         firstHost.deliverAllRequests();
         fixture.network.getScheduler().runUntil(() -> !firstHost.results.isEmpty(), 10_000);
         secondHost.deliverAllRequests();
@@ -123,17 +135,17 @@ class ConcurrentRemovalTest extends HostingTestBase {
         assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
     }
 
-    /** Above a record that a replica shows, the withdrawal signs the retiring version at once, so nothing announces it. */
     @Test
-    @KnownIssue(bug = "234", failure = REMOVED_CLIENT)
     void savedRemovalOutlastsAWithdrawalThatAnotherChangeHasPassed() {
         createHosts(master);
         publishFullList();
         secondHost.dropRequests(RequestType.STORE);
         secondHost.publisher.withdraw(secondHost.results::add);
+        awaitWithdrawalAndDropIt();
         assertSaved(firstHost.publishOnce(createRestrictedBody(2, 0, 1)));
         secondHost.deliverAllRequests();
-        awaitRetiringVersionAndDropIt();
+        secondHost.awaitSignature();
+        secondHost.dropRequests(RequestType.STORE);
         assertSaved(firstHost.publishOnce(createRestrictedBody(3, 0)));
         secondHost.deliverAllRequests();
         fixture.advanceTime(10_000);
@@ -158,9 +170,7 @@ class ConcurrentRemovalTest extends HostingTestBase {
         assertThat(delegatedHost.publishOnce(createRestrictedBody(3, 0))).isEqualTo(RETIRED);
     }
 
-    /** The retry must exceed the unsaved version, so it does not tie with the other host's change. */
     @Test
-    @KnownIssue(bug = "38", failure = REMOVED_CLIENT)
     void savedRemovalOutlastsTheRetryOfAnUnsavedRemoval() {
         createHosts(master);
         publishFullList();
@@ -185,11 +195,9 @@ class ConcurrentRemovalTest extends HostingTestBase {
         fixture.network.setDelayMillis(100);
     }
 
-    private void awaitRetiringVersionAndDropIt() {
-        fixture.network
-                .getScheduler()
-                .runUntil(() -> Delegation.isRetiringVersion(secondHost.publisher.getVersionFloor()), 10_000);
+    private void awaitWithdrawalAndDropIt() {
         secondHost.dropRequests(RequestType.STORE);
+        secondHost.awaitSignature();
     }
 
     private void publishFullList() {

@@ -3,7 +3,6 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -73,14 +72,11 @@ class ContendedWithdrawalTest extends HostingTestBase {
     void savedRemovalOutlastsADelayedRetiringVersion(boolean isDelegated, int lifetimeCount, long extraAgeMillis) {
         Host removingHost = createHostWithRecord(isDelegated, lifetimeCount * LIFETIME_MILLIS + extraAgeMillis);
         Host withdrawingHost = new Host(master);
-        long retiringVersion = Delegation.getRevokingVersion(fixture.getWallMillis() - 1000);
 
         removingHost.dropRequests(RequestType.STORE);
         removingHost.startPublish(createRestrictedBody(2, 0));
         withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
-        fixture.network
-                .getScheduler()
-                .runUntil(() -> withdrawingHost.publisher.getVersionFloor() >= retiringVersion, 10_000);
+        withdrawingHost.awaitSignature();
         withdrawingHost.dropRequests(RequestType.STORE);
         removingHost.deliverAllRequests();
         fixture.network.getScheduler().runUntil(() -> !removingHost.results.isEmpty(), 10_000);

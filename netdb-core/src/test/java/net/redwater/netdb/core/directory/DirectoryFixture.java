@@ -111,8 +111,11 @@ final class DirectoryFixture {
     }
 
     OperationResult publish(long tunnelId) {
-        return awaitResult(
-                callback -> clientRouter.createPublisher().publish(TestRecords.createBody(tunnelId), callback));
+        return publish(clientRouter.createPublisher(), tunnelId);
+    }
+
+    OperationResult publish(Publisher publisher, long tunnelId) {
+        return awaitResult(callback -> publisher.publish(TestRecords.createBody(tunnelId), callback));
     }
 
     OperationResult lookup() {

@@ -9,7 +9,6 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A master key publishes near the expiry of its delegation, while 2 unreachable replicas hold an unsaved version of that delegation. */
@@ -63,11 +62,13 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
         assertThat(lookupService(reader)).isInstanceOf(OperationResult.Found.class);
         saveMasterRecordWithoutHolders(expiryMillis + 1000);
 
-        assertThat(lookupService(reader)).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(lookupService(reader))
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.body()).isEqualTo(TestRecords.createBody(MASTER_TUNNEL_ID)));
     }
 
     @Test
-    @KnownIssue(bug = "400", failure = MASTER_RECORD)
     void saveIsFoundIfItsPredecessorIsTheMasterKeysToo() {
         long expiryMillis = fixture.getWallMillis() + VALIDITY_MILLIS;
         storeUnsavedVersionAboveMasterRecord();
@@ -82,7 +83,6 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "500", failure = DELEGATED_RECORD)
     void unsavedVersionOfTheMasterKeyReplacesNoSaveInTheLastLifetimeOfTheDelegation() {
         assertDelegatedRecordIsFound(LIFETIME_MILLIS / 2);
     }
@@ -131,8 +131,23 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
 
     private void storeOnHoldersOnly(Host host, ServiceRecord record) {
         dropRequests(holders, RequestType.RECONCILE);
-        dropRequests(otherReplicas, RequestType.STORE, RequestType.FLOOD);
+        for (DirectoryFixture.Router replica : otherReplicas) {
+            for (RequestType type : List.of(RequestType.STORE, RequestType.FLOOD)) {
+                replica.handlerOverrides.put(type, request -> {
+                    if (StoreQuery.decode(request.getPayload()).isClaim()) {
+                        replica.server.handleRequest(request);
+                    }
+                });
+            }
+        }
         assertThat(host.publishOnce(record)).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(holders)
+                .allSatisfy(holder -> assertThat(holder.server
+                                .getRecords()
+                                .get(fixture.routingKey)
+                                .getStamp()
+                                .version())
+                        .isEqualTo(host.publisher.getLastVersion()));
     }
 
     private void reconnectOtherReplicasOnly() {
@@ -143,7 +158,8 @@ class ExpiredUnsavedVersionTest extends HostingTestBase {
     private void saveMasterRecordWithoutHolders(long wallTimeMillis) {
         reconnectOtherReplicasOnly();
         fixture.advanceTime(wallTimeMillis - fixture.getWallMillis());
-        assertSaved(new Host(master).publishOnce(TestRecords.createBody(MASTER_TUNNEL_ID)));
+        // The unsaved record may be restricted, and its retirement binds.
+        assertSaved(new Host(master).publishOnce(TestRecords.createBody(MASTER_TUNNEL_ID), ReaderPolicy.WIDEN));
         assertThat(findTunnelId()).isEqualTo(MASTER_TUNNEL_ID);
     }
 

@@ -42,6 +42,7 @@ class FloodfillTest {
                 "DELEGATION_SUPERSEDED",
                 "VERSIONS_EXHAUSTED",
                 "NOT_AUTHORIZED",
+                "LIST_REQUIRED",
                 "READERS_WIDENED"
             })
     void refusesAnInvalidRecordWithItsReason(RejectionReason reason) {

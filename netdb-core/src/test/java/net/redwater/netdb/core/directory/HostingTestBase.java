@@ -22,7 +22,7 @@ import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 
-/** Several hosts of one service, each with its own router, whose lookups and stores the replicas can ignore. */
+/** Several hosts of one service, each with its own router, whose requests the replicas can ignore. A claim reads the record, and counts as a lookup. */
 abstract class HostingTestBase {
     static final long LIFETIME_MILLIS = TestRecords.PARAMETERS.serviceLifetimeMillis();
     static final long RETENTION_MILLIS = TestRecords.PARAMETERS.getRetentionMillis(RecordType.SERVICE);
@@ -43,7 +43,10 @@ abstract class HostingTestBase {
         for (DirectoryFixture.Router replica : fixture.floodfills.values()) {
             for (RequestType type : List.of(RequestType.LOOKUP, RequestType.STORE)) {
                 replica.handlerOverrides.put(type, request -> {
-                    if (!droppedRequests.contains(new DroppedRequests(request.getSource(), type))) {
+                    boolean isClaim = type == RequestType.STORE
+                            && StoreQuery.decode(request.getPayload()).isClaim();
+                    if (!droppedRequests.contains(
+                            new DroppedRequests(request.getSource(), isClaim ? RequestType.LOOKUP : type))) {
                         replica.server.handleRequest(request);
                     }
                 });
@@ -51,7 +54,7 @@ abstract class HostingTestBase {
         }
     }
 
-    /** Returns a key that is valid for a year, so that the clock adds only one version in 30 s. */
+    /** Returns a key that is valid for a year. */
     ServiceIdentity delegateKey() {
         return fixture.records.delegate(fixture.getWallMillis(), 365 * TestRecords.DAY_MILLIS);
     }
@@ -119,6 +122,13 @@ abstract class HostingTestBase {
         void dropAllRequests() {
             dropRequests(RequestType.LOOKUP);
             dropRequests(RequestType.STORE);
+        }
+
+        /** Advances the time until this host has signed a further record. */
+        void awaitSignature() {
+            long version = publisher.getLastVersion();
+            fixture.network.getScheduler().runUntil(() -> publisher.getLastVersion() != version, 10_000);
+            assertThat(publisher.getLastVersion()).isNotEqualTo(version);
         }
 
         void deliverAllRequests() {

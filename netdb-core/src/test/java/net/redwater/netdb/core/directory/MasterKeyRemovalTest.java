@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
-/** The master key removes client 1 in the version range of a delegation, beside another host's call that keeps that client. */
+/** The master key removes client 1 in the generation of a delegation, beside another host's call that keeps that client. */
 class MasterKeyRemovalTest extends HostingTestBase {
     private static final String REMOVED_CLIENT = "tunnel that the removed client finds";
     private static final long VALIDITY_MILLIS = 300_000;
@@ -21,7 +20,6 @@ class MasterKeyRemovalTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "501", failure = REMOVED_CLIENT)
     void removalOutlastsAChangeAtTheSkewOfTheExpiry() {
         assertRemovalOutlastsAChange(0);
     }
@@ -32,7 +30,6 @@ class MasterKeyRemovalTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "502", failure = REMOVED_CLIENT)
     void removalOfTheMasterKeysRecordOutlastsARenewal() {
         assertRemovalOutlastsARenewal(true);
     }

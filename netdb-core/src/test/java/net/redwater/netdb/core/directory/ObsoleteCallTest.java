@@ -42,10 +42,10 @@ class ObsoleteCallTest extends HostingTestBase {
     void lateFailureOfAnEarlierUpdateDoesNotHideTheRetirement() {
         Host retiredHost = new Host(delegateKey());
         retiredHost.dropRequests(RequestType.STORE);
-        retiredHost.hostService(createBody(1), HostRole.PRIMARY);
+        retiredHost.hostService(createRestrictedBody(1, 0), HostRole.PRIMARY);
         assertSaved(new Host(delegateKey()).publishOnce(createBody(99)));
 
-        retiredHost.hostService(createBody(2), HostRole.PRIMARY);
+        retiredHost.hostService(createRestrictedBody(2, 0), HostRole.PRIMARY);
         fixture.advanceTime(60_000);
 
         assertThat(retiredHost.results)
@@ -113,13 +113,13 @@ class ObsoleteCallTest extends HostingTestBase {
         assertThat(aheadHost.publishOnce(createBody(2))).isEqualTo(RETIRED);
     }
 
-    @ParameterizedTest(name = "shown by a replica in place of a lookup: {0}")
+    @ParameterizedTest(name = "shown by a refused store in place of a claim: {0}")
     @ValueSource(booleans = {false, true})
-    void hostRemembersItsRetirementAfterTheNetworkHasDeletedIt(boolean lookupFails) {
+    void hostRemembersItsRetirementAfterTheNetworkHasDeletedIt(boolean holdsTerm) {
         assertSaved(host.publishOnce(createBody(1)));
         assertSaved(owner.withdrawOnce());
-        if (lookupFails) {
-            host.dropRequests(RequestType.LOOKUP);
+        if (!holdsTerm) {
+            host.restartRouter();
         }
         assertThat(host.publishOnce(createBody(1))).isEqualTo(RETIRED);
         fixture.advanceTime(2 * RETENTION_MILLIS);

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -20,8 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ObsoleteVersionTest extends ProxyTestBase {
     private static final long RETENTION_MILLIS = TestRecords.PARAMETERS.getRetentionMillis(RecordType.SERVICE);
 
-    private final SignedRecord delegated = fixture.records.signDelegated(
-            fixture.records.delegate(fixture.getWallMillis(), TestRecords.DAY_MILLIS), 7, fixture.getWallMillis());
+    private final ServiceIdentity delegatedKey =
+            fixture.records.delegate(fixture.getWallMillis(), TestRecords.DAY_MILLIS);
+    private final SignedRecord delegated = fixture.records.signDelegated(delegatedKey, 7, fixture.getWallMillis());
 
     ObsoleteVersionTest() {
         super(24);
@@ -42,7 +44,7 @@ class ObsoleteVersionTest extends ProxyTestBase {
     void reconciliationReplacesAnObsoleteVersionThatAFloodHasLeft() {
         DirectoryFixture.Router holder = replicas.get(0);
         makeObsolete(List.of(holder));
-        SignedRecord record = fixture.records.signAt(fixture.getWallMillis());
+        SignedRecord record = fixture.records.signDelegated(delegatedKey, 3, fixture.getWallMillis());
 
         fixture.store(replicas.get(1), fixture.routingKey, record);
         fixture.advanceTime(45_000);

@@ -39,7 +39,7 @@ class ProxyAnswerTest extends ProxyTestBase {
 
         assertThat(answers).hasSize(200).allSatisfy(answer -> {
             assertThat(answer.record()).isEqualTo(record.getBytes());
-            assertThat(answer.attestations()).hasSize(15);
+            assertThat(answer.attestations()).hasSize(14);
         });
         assertThat(answers).anySatisfy(answer -> assertThat(answer.merklePath()).hasSize(8));
     }

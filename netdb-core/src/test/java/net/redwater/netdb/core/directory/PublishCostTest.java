@@ -9,11 +9,13 @@ import java.util.Set;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.hosting.Publisher;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a publish costs the network when it succeeds, and at most when it fails. */
@@ -27,9 +29,7 @@ class PublishCostTest {
     private int ignoredQueryCount;
 
     @Test
-    void publishTakesOneQueryAndOneReplyPerReplicaOnceTheirAddressTokensAreKnown() {
-        fixture.publish(1);
-        fixture.advanceTime(100);
+    void updateTakesOneQueryAndOneReplyPerReplica() {
         List<DatagramType> types = new ArrayList<>();
         Endpoint client = fixture.clientRouter.contact.endpoint();
         fixture.network.setFilter(datagram ->
@@ -37,7 +37,7 @@ class PublishCostTest {
                         || types.add(datagram.getType()));
         ignoreQueries(RequestType.FLOOD, fixture.getClosest());
 
-        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
+        assertThat(fixture.publish(publisher, 2)).isInstanceOf(OperationResult.Saved.class);
 
         assertThat(types).hasSize(2 * REPLICA_COUNT).containsOnly(DatagramType.QUERY, DatagramType.REPLY);
         assertThat(ignoredQueryCount).isZero();
@@ -47,10 +47,11 @@ class PublishCostTest {
     void silentReplicaIsFloodedOnce() {
         ignoreQueries(RequestType.FLOOD, fixture.getClosest());
 
+        long nowMillis = fixture.getWallMillis();
         fixture.store(
                 fixture.getClosest().get(0),
                 fixture.routingKey,
-                fixture.records.signAt(fixture.network.getScheduler().getWallTimeMillis()));
+                fixture.records.signRank(fixture.records.service, new Rank(0, 2 * nowMillis, 0, 1), nowMillis));
         fixture.advanceTime(3000);
 
         assertThat(ignoredQueryCount).isEqualTo(REPLICA_COUNT - 1);
@@ -168,6 +169,13 @@ class PublishCostTest {
         fixture.advanceTime(5_000);
 
         assertThat(statuses).endsWith(OperationResult.Status.UNAVAILABLE, OperationResult.Status.SAVED);
+    }
+
+    /** Most of these tests count the attempts of stores, which need the term. */
+    @BeforeEach
+    void claimTerm() {
+        fixture.publish(publisher, 0);
+        fixture.advanceTime(100);
     }
 
     private void keepAlive() {

@@ -57,7 +57,7 @@ class PublisherTest {
                         .record()
                         .getHeader()
                         .version())
-                .isEqualTo(live.getHeader().version() + 1);
+                .isGreaterThan(live.getHeader().version());
         fixture.assertFound(1, true);
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
-import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
 
 /** A host whose service has lapsed publishes it again with unchanged readers. */
@@ -42,9 +41,7 @@ class ResumeAfterLapseTest extends HostingTestBase {
         assertSaved(firstHost.withdrawOnce());
         fixture.advanceTime(2 * RETENTION_MILLIS);
         Host host = new Host(master);
-        host.dropRequests(RequestType.LOOKUP);
         assertSaved(host.publishOnce(createBody(2), ReaderPolicy.WIDEN));
-        host.deliverAllRequests();
         assertThat(findTunnelIdAs(1)).isEqualTo(2);
         fixture.advanceTime(2 * RETENTION_MILLIS);
 

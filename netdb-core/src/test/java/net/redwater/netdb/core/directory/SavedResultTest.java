@@ -32,8 +32,8 @@ class SavedResultTest extends HostingTestBase {
 
     @Test
     void callThatALaterOneCompletesReportsTheStoredVersion() {
+        assertSaved(secondHost.publishOnce(createBody(1)));
         assertSaved(firstHost.publishOnce(createRestrictedBody(1, 0)));
-
         secondHost.publisher.publish(createBody(2), secondHost.results::add);
         secondHost.publisher.publish(createBody(3), secondHost.results::add);
         fixture.advanceTime(10_000);

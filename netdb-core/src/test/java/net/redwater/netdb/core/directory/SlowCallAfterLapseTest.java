@@ -3,9 +3,7 @@ package net.redwater.netdb.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
 
 /** After a lapse, the removal of a client is saved between the first store of a master key's withdrawal and its retiring one. */
@@ -17,7 +15,6 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 0, 0);
     }
 
-    /** A version above the tie would replace the withdrawal's first store without being shown it. */
     @Test
     void removalWithASlowLookupOutlastsTheWithdrawal() {
         assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 2400, 0);
@@ -28,15 +25,12 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS + 10_000, 0, 0);
     }
 
-    /** The withdrawal first saves the version that a change had before the expiry, and must then save the current one too. */
     @Test
-    @FailureRate(runCount = 32, maxFailureCount = 16, failure = "status of the withdrawal")
     void removalOutlastsASlowWithdrawalJustAfterTheExpiry() {
         assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS + 10_000, 0, 3200);
     }
 
     @Test
-    @FailureRate(runCount = 32, maxFailureCount = 16, failure = "status of the withdrawal")
     void removalOutlastsASlowWithdrawalLongAfterTheExpiry() {
         assertRemovalOutlastsWithdrawal(LIFETIME_MILLIS * 3 / 2, 0, 3200);
     }
@@ -45,7 +39,7 @@ class SlowCallAfterLapseTest extends HostingTestBase {
     private void assertRemovalOutlastsWithdrawal(long ageMillis, long lookupLossMillis, long storeLossMillis) {
         Host removingHost = new Host(master);
         Host withdrawingHost = new Host(master);
-        long savedVersion = assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
+        assertSaved(removingHost.publishOnce(createRestrictedBody(1, 0, 1)));
         fixture.advanceTime(ageMillis);
 
         removingHost.dropAllRequests();
@@ -53,15 +47,11 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         fixture.advanceTime(lookupLossMillis);
         removingHost.deliverAllRequests();
         removingHost.dropRequests(RequestType.STORE);
-        fixture.network.getScheduler().runUntil(() -> removingHost.publisher.getVersionFloor() > savedVersion, 10_000);
+        removingHost.awaitSignature();
         withdrawingHost.dropRequests(RequestType.STORE);
         withdrawingHost.publisher.withdraw(withdrawingHost.results::add);
+        withdrawingHost.awaitSignature();
         fixture.advanceTime(storeLossMillis);
-        withdrawingHost.deliverAllRequests();
-        fixture.network
-                .getScheduler()
-                .runUntil(() -> Delegation.isRetiringVersion(withdrawingHost.publisher.getVersionFloor()), 10_000);
-        withdrawingHost.dropRequests(RequestType.STORE);
         removingHost.deliverAllRequests();
         fixture.network.getScheduler().runUntil(() -> !removingHost.results.isEmpty(), 10_000);
         withdrawingHost.deliverAllRequests();
@@ -72,7 +62,7 @@ class SlowCallAfterLapseTest extends HostingTestBase {
         withdrawingHost.publishOnce(createRestrictedBody(3, 0, 1));
 
         assertThat(findTunnelIdAs(1)).as(REMOVED_CLIENT).isEqualTo(NO_TUNNEL);
-        assertThat(withdrawalStatus).isIn(OperationResult.Status.SAVED, OperationResult.Status.UNAVAILABLE);
+
         assertThat(withdrawalStatus).as("status of the withdrawal").isEqualTo(OperationResult.Status.SAVED);
     }
 }

@@ -8,13 +8,12 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
+import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.FailureRate;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,7 +123,7 @@ class UnknownReadersTest extends HostingTestBase {
 
     @ParameterizedTest(name = "its router remembers an earlier list: {0}")
     @ValueSource(booleans = {true, false})
-    void withdrawalWithoutALookupConfirmsNoReader(boolean remembersList) {
+    void withdrawalCarriesARemovalThatItsRouterHasMissed(boolean remembersList) {
         Host withdrawingHost = new Host(master);
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0, 1)));
         if (remembersList) {
@@ -132,9 +131,13 @@ class UnknownReadersTest extends HostingTestBase {
         }
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
         withdrawingHost.dropRequests(RequestType.LOOKUP);
+        assertThat(withdrawingHost.withdrawOnce()).isInstanceOf(OperationResult.Unavailable.class);
+        assertThat(findTunnelIdAs(0)).isEqualTo(2);
+        withdrawingHost.deliverAllRequests();
         assertSaved(withdrawingHost.withdrawOnce());
 
         assertThat(otherHost.publishOnce(createRestrictedBody(99, 0, 1))).isEqualTo(WIDENED);
+        assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0)));
     }
 
     @ParameterizedTest(name = "the last record is lost: {0}")
@@ -152,12 +155,10 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    void serviceThatWasMadePublicWithoutALookupRestrictsNoHostAfterALapse() {
+    void serviceThatANewHostHasMadePublicRestrictsNoHostAfterALapse() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
         endService(false);
-        otherHost.dropRequests(RequestType.LOOKUP);
         assertSaved(otherHost.publishOnce(createBody(2), ReaderPolicy.WIDEN));
-        otherHost.deliverAllRequests();
         endService(false);
 
         assertThat(otherHost.publishOnce(createBody(3)))
@@ -196,7 +197,6 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    @FailureRate(runCount = 32, maxFailureCount = 24, failure = "another host has published the same version")
     void concurrentRemovalOfAnotherClientDoesNotUndoARemoval() {
         assertSaved(otherHost.publishOnce(createRestrictedBody(99, 0, 1, 2)));
 
@@ -236,24 +236,30 @@ class UnknownReadersTest extends HostingTestBase {
     }
 
     @Test
-    @KnownIssue(bug = "38", failure = EXCLUDED_CLIENT)
-    void newHostDoesNotMakeAServicePublicWhoseLastRecordIsLost() {
+    void newHostWithAPrivateKeyDoesNotMakeAServicePublicWhoseLastRecordIsLost() {
         assertSaved(host.publishOnce(createRestrictedBody(1, 0)));
         loseLastRecord();
+        Host newHost = new Host(master.withPrivateFlag());
 
-        otherHost.publishOnce(createBody(99));
+        for (ReaderPolicy policy : ReaderPolicy.values()) {
+            assertThat(newHost.publishOnce(createBody(99), policy))
+                    .isEqualTo(new OperationResult.Rejected(RejectionReason.LIST_REQUIRED));
+        }
+        assertSaved(newHost.publishOnce(createRestrictedBody(99, 0)));
 
         assertThat(findTunnelIdAs(1)).as(EXCLUDED_CLIENT).isEqualTo(NO_TUNNEL);
     }
 
-    /** The second call's lookup misses the first call's record, which excludes client 1, and its signature is later. */
+    /** The second call signs without seeing the first call's record, which excludes client 1, and its store arrives later. */
     private void publishConcurrently(
             Host firstHost, ServiceRecord firstRecord, Host secondHost, ServiceRecord secondRecord) {
         fixture.advanceTime(1000);
         fixture.network.setDelayMillis(100);
-        firstHost.startPublish(firstRecord);
-        fixture.advanceTime(150);
+        secondHost.dropRequests(RequestType.STORE);
         secondHost.startPublish(secondRecord);
+        secondHost.awaitSignature();
+        firstHost.results.add(firstHost.publishOnce(firstRecord));
+        secondHost.deliverAllRequests();
         fixture.advanceTime(10_000);
 
         assertThat(findTunnelIdAs(1)).as(EXCLUDED_CLIENT).isEqualTo(NO_TUNNEL);

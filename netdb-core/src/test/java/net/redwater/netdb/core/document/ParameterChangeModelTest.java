@@ -301,8 +301,7 @@ class ParameterChangeModelTest {
                     router.wallMillis,
                     expiryMillis,
                     new byte[CryptoSuite.HASH_BYTES],
-                    null,
-                    0);
+                    null);
             versions.add(new Version(
                     router.wallMillis,
                     expiryMillis,

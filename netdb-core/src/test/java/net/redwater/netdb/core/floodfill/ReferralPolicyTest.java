@@ -45,8 +45,8 @@ class ReferralPolicyTest {
     @Test
     void proxiedShareAndProxyCountGrowWithTheRate() {
         assertThat(recordLookups(182)).isEqualTo(Referral.NONE);
-        assertThat(recordLookups(182)).isEqualTo(new Referral(4, 75));
-        assertThat(recordLookups(8 * 182)).isEqualTo(new Referral(27, 99));
+        assertThat(recordLookups(182)).isEqualTo(new Referral(5, 75));
+        assertThat(recordLookups(8 * 182)).isEqualTo(new Referral(29, 99));
         assertThat(recordLookups(50_000)).isEqualTo(new Referral(Referral.MAX_PROXY_COUNT, 100));
     }
 
@@ -55,7 +55,7 @@ class ReferralPolicyTest {
         assertThat(recordLookups(100).isHot()).isFalse();
         congestUplink();
 
-        assertThat(recordLookups(1)).isEqualTo(new Referral(13, 80));
+        assertThat(recordLookups(1)).isEqualTo(new Referral(14, 80));
     }
 
     @Test

@@ -18,6 +18,7 @@ import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.Contact;
@@ -546,7 +547,8 @@ final class ReplicationModel {
     }
 
     private static RecordHeader createHeader(RecordType type, long publishTimeMillis, @Nullable Delegation delegation) {
-        long version = delegation == null ? publishTimeMillis : delegation.getClockVersion(publishTimeMillis);
+        long version =
+                delegation == null ? publishTimeMillis : TermRules.computeFirstVersion(delegation.getGeneration());
         return new RecordHeader(
                 0, type, new byte[0], version, publishTimeMillis, publishTimeMillis + 600_000, new byte[0], delegation);
     }

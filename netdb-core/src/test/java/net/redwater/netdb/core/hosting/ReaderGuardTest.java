@@ -15,6 +15,7 @@ import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.runtime.Storage;
@@ -248,7 +249,10 @@ class ReaderGuardTest {
                 TestRecords.PARAMETERS,
                 signer,
                 versionIndex
-                        + (signer.delegation() == null ? 0 : signer.delegation().getMinVersion()),
+                        + (signer.delegation() == null
+                                ? 0
+                                : TermRules.computeFirstVersion(
+                                        signer.delegation().getGeneration())),
                 publishTimeMillis,
                 BodyCodec.encode(
                         host.getEnvironment(), signer, clients == null ? body : body.withAuthorizedClients(clients)));

@@ -15,6 +15,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.redwater.netdb.core.runtime.Clock;
+import net.redwater.netdb.core.wire.ByteReader;
+import net.redwater.netdb.core.wire.ByteWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,9 +96,9 @@ class RecordFormatTest {
     void sizeLimitIsExact() {
         int freeBytes = SignedRecord.MAX_BYTES - new ServiceRecord(List.of(), Map.of("p", "")).getSignedSize();
         assertThat(new ServiceRecord(List.of(), Map.of("p", "x".repeat(freeBytes))).getSignedSize())
-                .isEqualTo(4096);
+                .isEqualTo(4110);
         assertThatThrownBy(() -> new ServiceRecord(List.of(), Map.of("p", "x".repeat(freeBytes + 1))))
-                .hasMessage("record would have 4097 bytes, expected at most 4096");
+                .hasMessage("record would have 4111 bytes, expected at most 4110");
     }
 
     @Test
@@ -114,17 +116,59 @@ class RecordFormatTest {
                 .hasMessageContaining("master key");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "true, 0", "true, 9007199254740991"})
+    void refusesEverySingleBitChangeOfAHeaderWithATerm(boolean delegated, long sequence) throws InvalidRecordException {
+        ServiceIdentity key = delegated ? records.delegate(NOW_MILLIS, TestRecords.DAY_MILLIS) : records.service;
+        Rank rank = new Rank(delegated ? NOW_MILLIS / 1000 : 0, Rank.MAX_TERM_NUMBER, Rank.MAX_NONCE, sequence);
+        SignedRecord record = records.signRank(key, rank, NOW_MILLIS);
+        ByteWriter writer = new ByteWriter();
+        record.getStamp().write(writer);
+
+        assertThat(validator.validateLive(record.getBytes()).getHeader().rank()).isEqualTo(rank);
+        assertThat(VersionStamp.read(new ByteReader(writer.toByteArray()))).isEqualTo(record.getStamp());
+        for (int bitIndex = 0; bitIndex < record.getBytes().length * Byte.SIZE; bitIndex++) {
+            byte[] bytes = record.getBytes().clone();
+            bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThatThrownBy(() -> validator.validateLive(bytes)).isInstanceOf(InvalidRecordException.class);
+        }
+    }
+
     @Test
-    void versionRangesOfConsecutiveSecondsAreDisjointAndFitAHeader() {
-        Delegation earlier =
-                records.delegate(NOW_MILLIS, 365 * TestRecords.DAY_MILLIS).delegation();
-        assertThat(earlier.getClockVersion(Long.MAX_VALUE))
-                .isBetween(earlier.getMinVersion() + 1, earlier.getMaxVersion());
-        assertThat(earlier.getMaxVersion())
-                .isLessThan(
-                        records.delegate(NOW_MILLIS + 1000, 1000).delegation().getMinVersion());
-        assertThat(records.delegate(0xfffffffeL * 1000, 1000).delegation().getMaxVersion())
-                .isLessThan(RecordHeader.MAX_INTEGER);
+    void claimIsNoRecordForAReader() {
+        SignedRecord claim = records.signRank(records.service, new Rank(0, 1, 0, 0), NOW_MILLIS);
+
+        assertThatThrownBy(() -> validator.validateAuthentic(claim.getBytes()))
+                .isInstanceOf(InvalidRecordException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void delegatedKeySignsOnlyInItsGeneration(int offset) {
+        SignedRecord record = records.signRank(
+                records.delegate(NOW_MILLIS, TestRecords.DAY_MILLIS),
+                new Rank(NOW_MILLIS / 1000 + offset, 1, 0, 1),
+                NOW_MILLIS);
+
+        assertThatThrownBy(() -> validator.validateLive(record.getBytes()))
+                .isInstanceOfSatisfying(
+                        InvalidRecordException.class,
+                        exception ->
+                                assertThat(exception.getReason()).isEqualTo(RejectionReason.VERSION_NOT_DELEGATED));
+    }
+
+    @Test
+    void privateFlagRoundTripsAndIsInherited() {
+        ServiceIdentity master = ServiceIdentity.decode(
+                records.crypto, records.service.withPrivateFlag().encode());
+        ServiceIdentity host = ServiceIdentity.decode(
+                records.crypto,
+                master.delegate(records.crypto, Instant.ofEpochSecond(1), Instant.ofEpochSecond(2))
+                        .encode());
+
+        assertThat(List.of(master, host))
+                .allMatch(ServiceIdentity::isPrivate)
+                .allMatch(key -> key.address().equals(address));
     }
 
     @Test
@@ -146,7 +190,14 @@ class RecordFormatTest {
     void rewindIsRoundedUpAndTakesNoSpace(long rewindMillis, long expectedMillis) {
         TestRecords signer = new TestRecords("service");
         SignedRecord record = SignedRecord.sign(
-                signer.crypto, TestRecords.PARAMETERS, signer.service, 1, 1, rewindMillis, new byte[0]);
+                signer.crypto,
+                TestRecords.PARAMETERS,
+                signer.service,
+                TermRules.convertVersion(1),
+                false,
+                1,
+                rewindMillis,
+                new byte[0]);
 
         assertThat(record.isIntact(signer.crypto)).isTrue();
         assertThat(record.getHeader().getRewindMillis()).isEqualTo(expectedMillis);

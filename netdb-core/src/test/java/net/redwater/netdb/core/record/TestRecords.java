@@ -31,6 +31,11 @@ public final class TestRecords {
         return SignedRecord.sign(crypto, PARAMETERS, service, timeMillis, timeMillis, new byte[] {1, 2, 3});
     }
 
+    /** Signs a record with an opaque body, or the claim of {@code rank} if that has no sequence. */
+    public SignedRecord signRank(ServiceIdentity key, Rank rank, long timeMillis) {
+        return SignedRecord.sign(crypto, PARAMETERS, key, rank, false, timeMillis, 0, new byte[rank.isClaim() ? 0 : 3]);
+    }
+
     /** Returns a record that only {@code reason} makes invalid at {@code nowMillis}. */
     public SignedRecord createInvalid(RejectionReason reason, long nowMillis) {
         byte[] body = {1};
@@ -88,6 +93,7 @@ public final class TestRecords {
                     DELEGATION_SUPERSEDED,
                     VERSIONS_EXHAUSTED,
                     NOT_AUTHORIZED,
+                    LIST_REQUIRED,
                     READERS_WIDENED -> throw new IllegalArgumentException("no single record is " + reason);
         };
     }
@@ -100,7 +106,12 @@ public final class TestRecords {
     /** Signs the version at {@code versionIndex} in the range of the delegated key {@code host}. */
     public SignedRecord signDelegated(ServiceIdentity host, long versionIndex, long timeMillis) {
         return SignedRecord.sign(
-                crypto, PARAMETERS, host, host.delegation().getMinVersion() + versionIndex, timeMillis, new byte[] {1});
+                crypto,
+                PARAMETERS,
+                host,
+                TermRules.computeFirstVersion(host.delegation().getGeneration()) + versionIndex,
+                timeMillis,
+                new byte[] {1});
     }
 
     /** Signs a withdrawal that claims the network's full lifetime, whenever the delegation of {@code host} expires. */
@@ -109,7 +120,7 @@ public final class TestRecords {
                         PARAMETERS.networkId(),
                         RecordType.SERVICE,
                         host.delegation().masterKey(),
-                        host.delegation().getMinVersion(),
+                        TermRules.computeFirstVersion(host.delegation().getGeneration()),
                         nowMillis,
                         nowMillis + PARAMETERS.serviceLifetimeMillis(),
                         crypto.hash(),

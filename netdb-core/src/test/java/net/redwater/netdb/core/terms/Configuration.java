@@ -31,6 +31,9 @@ enum Configuration {
     DELEGATIONS_AND_QUORUMS,
     STOLEN_KEY,
     RESTORED_HOST,
+    COPIED_HOST,
+    COPIED_HOST_AND_EXPIRY,
+    WIDENING_AND_EXPIRY,
     LIAR,
     LIAR_AND_STOLEN_KEY,
     LOST_DISK,
@@ -98,6 +101,20 @@ enum Configuration {
                 allowCalls(3)
                         .withHost(MASTER_KEY, ANY_CALL_COUNT, RENEW, REMOVE_A)
                         .withFeatures(HOST_RESTORE);
+            case COPIED_HOST ->
+                allowCalls(3)
+                        .withHost(MASTER_KEY, 2, RENEW, REMOVE_A)
+                        .withHost(MASTER_KEY, 2, RENEW, REMOVE_B)
+                        .withFeatures(Scenario.Feature.HOST_COPY);
+            case COPIED_HOST_AND_EXPIRY ->
+                allowCalls(3)
+                        .withOneReplica()
+                        .withHost(MASTER_KEY, 2, REMOVE_A, WIDEN, WITHDRAW)
+                        .withHost(MASTER_KEY, 2, RENEW)
+                        .withTicks(3)
+                        .withFeatures(Scenario.Feature.HOST_COPY);
+            case WIDENING_AND_EXPIRY -> WIDENING.createBaseScenario().withTicks(2);
+
             case LIAR ->
                 allowRemovals(3).withTable(Quorums.createGroups("ABCD", "ABCD")).withLiars("A");
             case LIAR_AND_STOLEN_KEY ->

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.terms;
 
+import net.redwater.netdb.core.record.Rank;
+
 /** A set of 64-bit state hashes. Among 10 million states, two collide with a probability of 3 in a million. */
 final class Fingerprints {
     private long[] slots = new long[1 << 10];
@@ -46,5 +48,9 @@ final class Fingerprints {
             index = (index + 1) & (slots.length - 1);
         }
         return index;
+    }
+
+    static long computeFingerprint(Rank rank) {
+        return combine(rank.generation(), rank.termNumber(), rank.nonce(), rank.sequence());
     }
 }

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.terms;
 
+import net.redwater.netdb.core.record.Rank;
+
 /**
  * A signed claim or record.
  *
@@ -23,7 +25,7 @@ record Header(Rank rank, boolean isMasterKey, int date, int readers, Origin orig
         // Operations that differ only in their readers have the same effect once they are signed.
         int kind = origin.operation.isWithdrawal() ? 1 : origin.operation == Operation.TAKE_OVER ? 2 : 0;
         long fingerprint = Fingerprints.combine(
-                rank.computeFingerprint(),
+                Fingerprints.computeFingerprint(rank),
                 date,
                 readers << 3 | kind << 1 | (isMasterKey ? 1 : 0),
                 origin.call,

@@ -26,6 +26,9 @@ final class Host {
 
     int leaseStart = NO_LEASE;
 
+    /** Whether its term was read from a disk, which may be a backup or a copy. */
+    boolean isResumed;
+
     /** The readers of the term's last wide save, if it has signed for no others since. */
     int settledReaders = UNSETTLED;
 
@@ -33,6 +36,7 @@ final class Host {
     long wideningCall;
 
     Header pinned = Header.NONE;
+    int wideningTick;
     int callCount;
 
     Phase phase = Phase.IDLE;
@@ -51,6 +55,8 @@ final class Host {
         copy.newest = newest;
         copy.newestLive = newestLive;
         copy.leaseStart = leaseStart;
+        copy.isResumed = isResumed;
+        copy.wideningTick = wideningTick;
         copy.settledReaders = settledReaders;
         copy.wideningCall = wideningCall;
         copy.pinned = pinned;
@@ -72,6 +78,7 @@ final class Host {
     }
 
     void endTerm() {
+        isResumed = false;
         leaseStart = NO_LEASE;
         settledReaders = UNSETTLED;
     }
@@ -89,7 +96,7 @@ final class Host {
                 pending.fingerprint(),
                 wideningCall,
                 earlierCalls,
-                leaseStart * 256L + settledReaders,
+                (leaseStart * 256L + settledReaders) * 256 + wideningTick * 2L + (isResumed ? 1 : 0),
                 readers << 24
                         | callCount << 16
                         | phase.ordinal() << 12

@@ -2,11 +2,14 @@ package net.redwater.netdb.core.terms;
 
 import java.util.List;
 import java.util.Set;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.Header.Origin;
 import net.redwater.netdb.core.terms.Host.Phase;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
 import net.redwater.netdb.core.terms.Scenario.Feature;
 import net.redwater.netdb.core.terms.Scenario.HostSetup;
+import org.jspecify.annotations.Nullable;
 
 /** A host's call: an optional lookup, a claim unless it holds the term, and a store. Each phase ends at its quorum. */
 final class HostModel {
@@ -14,7 +17,7 @@ final class HostModel {
     static final int CALL_BITS_PER_HOST = 15;
 
     /** That of the initial record, so that a host which knows nothing can claim a lower term. */
-    static final int MAX_NONCE = 64;
+    static final int MAX_NONCE = 64 * 64;
 
     private final Scenario scenario;
     private final Set<Rule> rules;
@@ -34,7 +37,7 @@ final class HostModel {
 
     /** Later claims get lower nonces, so a claim can be below an earlier one with the same number. A higher number is above it. */
     long chooseNonce(ModelState state, int hostIndex) {
-        return rules.contains(Rule.TERM_HAS_A_RANDOM_NONCE) ? MAX_NONCE - 1 - state.callCount : hostIndex;
+        return rules.contains(Rule.TERM_HAS_A_RANDOM_NONCE) ? MAX_NONCE - 64L * (1 + state.callCount) : hostIndex * 64L;
     }
 
     void beginCall(ModelState state, int hostIndex, Operation operation) {
@@ -48,6 +51,7 @@ final class HostModel {
         if (operation != Operation.RETRY) {
             host.wideningCall = operation.isWidening() ? getCall(host, hostIndex) : 0;
             host.pinned = Header.NONE;
+            host.wideningTick = operation.isWidening() ? state.now : 0;
         }
     }
 
@@ -56,16 +60,33 @@ final class HostModel {
         Host host = state.hosts[hostIndex];
         boolean isUnchanged =
                 !hasNewPlaintext && !host.newest.origin().operation().isWithdrawal();
-        if (!host.operation.isWithdrawal()
+        boolean staysPublic = (host.readers & host.newest.readers()) == Operation.EVERYONE;
+        boolean addsReaders = !Operation.keepsRestriction(host.readers, host.newest.readers());
+        if (findNextTerm(host) == null) {
+            // The call claims instead, which is another step.
+            endCall(state, hostIndex);
+        } else if (!host.operation.isWithdrawal()
                 && rules.contains(Rule.NEW_PRIVATE_PLAINTEXT_NEEDS_A_LOOKUP)
-                && TermRules.needsLookup(host.readers, host.newest.readers(), isUnchanged)) {
+                && TermRules.needsLookup(staysPublic, isUnchanged, addsReaders)) {
             host.startPhase(Phase.RENEWAL_LOOKUP, Header.NONE, state.tablePhase);
         } else {
             long callsBeforePlaintext = isUnchanged ? host.newest.origin().callsBeforePlaintext() : host.earlierCalls;
             // Plaintext that was sent in a public record cannot be disclosed again.
             boolean wasPublic = isUnchanged && host.newest.readers() == Operation.EVERYONE;
-            signRecord(state, hostIndex, host.newest.rank(), wasPublic ? 0 : callsBeforePlaintext);
+            signRecord(state, hostIndex, findNextTerm(host), wasPublic ? 0 : callsBeforePlaintext);
         }
+    }
+
+    /** Returns the term of the holder's next record with the sequence of its last one, or null if it needs a claim. */
+    private @Nullable Rank findNextTerm(Host host) {
+        boolean isChange = host.readers != host.newest.readers()
+                || host.operation.isWithdrawal()
+                        != host.newest.origin().operation().isWithdrawal();
+        Rank term = TermRules.continueTerm(
+                host.newest.rank().getTerm(),
+                isChange && (host.isResumed || rules.contains(Rule.CHANGE_TAKES_THE_NEXT_NONCE)),
+                host.isResumed && rules.contains(Rule.RESUMED_TERM_CHANGES_NOTHING));
+        return term == null ? null : term.withSequence(host.newest.rank().sequence());
     }
 
     /** Continues a call with a claim of {@code term}, or with the lookup before it. */
@@ -79,7 +100,10 @@ final class HostModel {
                 0,
                 new Origin(host.operation.isTheft() ? host.operation : Operation.RENEW, 0, 0, 0, 0));
         host.startPhase(Phase.GENERATION_LOOKUP, claim, state.tablePhase);
+        // Only a wide save depends on the lookup of a call that T4 cannot reject.
+        boolean isNeverRejected = host.operation.isWidening() || host.operation.isWithdrawal();
         if (host.operation.isTheft()
+                || (isNeverRejected && !scenario.has(Feature.REPAIR))
                 || !TermRules.raisesGeneration(term, host.newest.rank())
                 || !rules.contains(Rule.NEW_GENERATION_NEEDS_A_LOOKUP)) {
             sendClaim(state, host);
@@ -102,7 +126,7 @@ final class HostModel {
                 && host.wideningCall == 0
                 && !host.operation.isTheft()
                 && !host.operation.isWithdrawal()
-                && !TermRules.keepsRestriction(host.readers, newest.readers());
+                && !Operation.keepsRestriction(host.readers, newest.readers());
         state.addHeader(host.pending);
         host.startPhase(Phase.CLAIM, host.pending, state.tablePhase);
     }
@@ -129,7 +153,9 @@ final class HostModel {
         for (int index = 0; index < state.replicas.length; index++) {
             if (((memberMask & ~host.replyMask) >>> index & 1) != 0) {
                 Replica replica = state.replicas[index];
-                boolean counts = isLookup(host) ? replica.isReady() : replicaModel.acknowledges(replica, host.pending);
+                boolean counts = isLookup(host)
+                        ? replica.isReady()
+                        : replicaModel.acknowledges(replica, host.pending, state.now);
                 mask |= counts || replicaModel.isLiar(index) ? 1 << index : 0;
             }
         }
@@ -181,9 +207,7 @@ final class HostModel {
     void restoreHost(ModelState state, int hostIndex, Host backup) {
         Host host = backup.copy();
         host.callCount = state.hosts[hostIndex].callCount;
-        if (rules.contains(Rule.TERM_IS_NOT_STORED)) {
-            host.endTerm();
-        }
+        host.isResumed = host.leaseStart != Host.NO_LEASE;
         state.hosts[hostIndex] = host;
         state.hasRestoredHost = true;
     }
@@ -208,7 +232,10 @@ final class HostModel {
             boolean isMet = isLookup(host)
                     ? replicaModel.getReadQuorum(quorums).test(host.replyMask)
                             || (host.phase == Phase.GENERATION_LOOKUP && isRepairLookup(state, host, quorums))
-                    : replicaModel.getSaveQuorum(quorums).test(host.replyMask)
+                    : (host.phase == Phase.CLAIM
+                                            ? replicaModel.getClaimQuorum(quorums)
+                                            : replicaModel.getSaveQuorum(quorums))
+                                    .test(host.replyMask)
                             && (!needsWideSave(host) || quorums.wideSave().test(host.replyMask));
             if (!isMet) {
                 return false;
@@ -232,7 +259,7 @@ final class HostModel {
         return host.phase == Phase.CLAIM
                 ? rules.contains(Rule.NEW_GENERATION_NEEDS_A_WIDE_SAVE)
                         && TermRules.raisesGeneration(host.pending.rank(), host.newest.rank())
-                : TermRules.needsWideSave(host.pending.readers(), host.settledReaders);
+                : RepairRules.needsWideSave(host.pending.readers(), host.settledReaders);
     }
 
     private void completePhase(ModelState state, int hostIndex) {
@@ -240,7 +267,7 @@ final class HostModel {
         switch (host.phase) {
             case RENEWAL_LOOKUP -> {
                 if (holdsTerm(host, state.now)) {
-                    signRecord(state, hostIndex, host.newest.rank(), host.earlierCalls);
+                    signRecord(state, hostIndex, findNextTerm(host), host.earlierCalls);
                 } else {
                     endCall(state, hostIndex);
                 }
@@ -299,7 +326,7 @@ final class HostModel {
             return false;
         }
         return mayWiden(state, host)
-                || TermRules.keepsRestriction(host.readers, getPermittedReaders(state, host))
+                || Operation.keepsRestriction(host.readers, getPermittedReaders(state, host))
                 || !rules.contains(Rule.READERS_ARE_CHECKED);
     }
 
@@ -315,7 +342,7 @@ final class HostModel {
     }
 
     private boolean mayWiden(ModelState state, Host host) {
-        boolean isPinned = host.newest.isSame(host.pinned)
+        boolean isPinned = (host.newest.isSame(host.pinned) || host.newest.date() < host.wideningTick)
                 && getOutrankedLiveRecord(state, host).isSame(Header.NONE);
         return host.operation.isWidening()
                 || (host.operation == Operation.RETRY
@@ -347,7 +374,17 @@ final class HostModel {
                 host.earlierCalls,
                 host.operation.isWithdrawal() ? 0 : callsBeforePlaintext,
                 mayWiden(state, host) ? host.wideningCall : 0);
-        Rank rank = previousRank.withSequence(previousRank.sequence() + 1);
+        long sequence = previousRank.sequence();
+        for (Header header : state.headers) {
+            // Two processes share a term only through a disk. The clock orders their records (T12).
+            if (header.rank().getTerm().equals(previousRank.getTerm())
+                    && rules.contains(Rule.TERM_HAS_A_RANDOM_NONCE)
+                    && rules.contains(Rule.SEQUENCE_FOLLOWS_THE_CLOCK)) {
+                sequence = Math.max(sequence, header.rank().sequence());
+            }
+        }
+        Rank rank = previousRank.withSequence(sequence + 1);
+        state.resumedCalls |= host.isResumed ? origin.call() : 0;
         host.newest = Header.create(rank, setup.hasMasterKey(), state.now, readers, origin);
         sendRecord(state, host, host.newest);
     }

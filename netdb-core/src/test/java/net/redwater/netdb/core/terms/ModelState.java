@@ -19,6 +19,10 @@ final class ModelState {
 
     long endedCalls;
     long savedCalls;
+
+    /** The calls that have signed in a resumed term. */
+    long resumedCalls;
+
     int now;
     int callCount;
     int lossCount;
@@ -39,6 +43,7 @@ final class ModelState {
         copy.headers = headers;
         copy.endedCalls = endedCalls;
         copy.savedCalls = savedCalls;
+        copy.resumedCalls = resumedCalls;
         copy.now = now;
         copy.callCount = callCount;
         copy.lossCount = lossCount;
@@ -109,7 +114,11 @@ final class ModelState {
         }
         int flags = (hasRestoredHost ? 2 : 0) | (hasRejectedCallRetiredKey ? 1 : 0);
         return Fingerprints.combine(
-                sum, endedCalls, savedCalls, now << 16 | lossCount << 8 | tablePhase.ordinal() << 2 | flags);
+                sum,
+                endedCalls,
+                savedCalls,
+                resumedCalls,
+                now << 16 | lossCount << 8 | tablePhase.ordinal() << 2 | flags);
     }
 
     boolean canCall(Scenario scenario, int hostIndex) {

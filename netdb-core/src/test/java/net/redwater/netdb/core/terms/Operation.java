@@ -28,7 +28,16 @@ enum Operation {
     static final int CLIENT_A = 1;
     static final int CLIENT_B = 2;
     static final int BOTH_CLIENTS = CLIENT_A | CLIENT_B;
-    static final int EVERYONE = BOTH_CLIENTS | TermRules.UNLISTED_READERS;
+
+    /** The bit of all clients that no list names. Only a public record has it. */
+    static final int UNLISTED_READERS = 4;
+
+    static final int EVERYONE = BOTH_CLIENTS | UNLISTED_READERS;
+
+    /** T4: returns whether a call without the permission to widen may sign for {@code readers}. */
+    static boolean keepsRestriction(int readers, int newestReaders) {
+        return (readers & ~newestReaders) == 0;
+    }
 
     int computeReaders(int previousReaders) {
         return switch (this) {

@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.terms;
 
 import java.util.List;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
 import net.redwater.netdb.core.terms.Scenario.Feature;
 import net.redwater.netdb.core.terms.Scenario.HostSetup;

@@ -19,6 +19,7 @@ record Quorums(
         IntPredicate read,
         IntPredicate confirmedSave,
         IntPredicate confirmedRead,
+        IntPredicate confirmedClaim,
         IntPredicate wideSave,
         IntPredicate repairRead) {
 
@@ -28,10 +29,11 @@ record Quorums(
         IntPredicate majority = mask -> 2 * Integer.bitCount(mask & memberMask) > members.length();
         IntPredicate all = mask -> (mask & memberMask) == memberMask;
         IntPredicate any = mask -> (mask & memberMask) != 0;
-        return new Quorums(memberMask, memberMask, memberMask, majority, majority, majority, majority, all, any);
+        return new Quorums(
+                memberMask, memberMask, memberMask, majority, majority, majority, majority, majority, all, any);
     }
 
-    /** Decides by {@link QuorumPolicy} and {@link TermRules}. */
+    /** Decides by {@link QuorumPolicy} and {@link RepairRules}. */
     static Quorums createGroups(String closest, String senior) {
         ReplicaGroups groups = new ReplicaGroups(createContacts(closest), createContacts(senior));
         int memberMask = parseMask(closest + senior);
@@ -43,8 +45,9 @@ record Quorums(
                 memoize(groups, memberMask, QuorumPolicy::isRead),
                 memoize(groups, memberMask, QuorumPolicy::isConfirmedSave),
                 memoize(groups, memberMask, QuorumPolicy::isConfirmedRead),
-                memoize(groups, memberMask, TermRules::isWideSave),
-                memoize(groups, memberMask, TermRules::isRepairRead));
+                memoize(groups, memberMask, QuorumPolicy::isConfirmedClaim),
+                memoize(groups, memberMask, RepairRules::isWideSave),
+                memoize(groups, memberMask, RepairRules::isRepairRead));
     }
 
     static int parseMask(String letters) {

@@ -1,5 +1,7 @@
 package net.redwater.netdb.core.terms;
 
+import net.redwater.netdb.core.record.Rank;
+
 /**
  * What one floodfill stores under one routing key. The deadlines are ticks of its running time.
  *
@@ -55,7 +57,7 @@ record Replica(
     long computeFingerprint() {
         return Fingerprints.combine(
                 record.fingerprint(),
-                fence.computeFingerprint(),
+                Fingerprints.computeFingerprint(fence),
                 gapTermNumber << 32 | gapTick << 24 | recordDeadline << 16 | fenceDeadline << 8 | readiness.ordinal());
     }
 }

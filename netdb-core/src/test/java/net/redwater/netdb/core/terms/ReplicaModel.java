@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
 import net.redwater.netdb.core.terms.Replica.Readiness;
 import net.redwater.netdb.core.terms.Scenario.Feature;
@@ -81,6 +83,10 @@ final class ReplicaModel {
         return needsConfirmation() ? quorums.confirmedSave() : quorums.save();
     }
 
+    IntPredicate getClaimQuorum(Quorums quorums) {
+        return needsConfirmation() ? quorums.confirmedClaim() : quorums.save();
+    }
+
     IntPredicate getReadQuorum(Quorums quorums) {
         return needsConfirmation() ? quorums.confirmedRead() : quorums.read();
     }
@@ -94,9 +100,10 @@ final class ReplicaModel {
     }
 
     /** Returns whether {@code replica} acknowledges {@code header} to its publisher (T3). */
-    boolean acknowledges(Replica replica, Header header) {
+    boolean acknowledges(Replica replica, Header header, int now) {
         if (replica.hasGap()
                 && !isRepairTerm(replica, header)
+                && !isFreshInOldGap(replica, header, now)
                 && rules.contains(header.isClaim() ? Rule.GAP_REFUSES_CLAIMS : Rule.GAP_REFUSES_STORES)) {
             return false;
         }
@@ -125,6 +132,13 @@ final class ReplicaModel {
                         || !rules.contains(Rule.REPAIR_NEEDS_A_FRESH_TERM));
     }
 
+    /** T9: the records that the gap may lack have expired, and a fresh term exceeds the fences of its generation that it may lack. */
+    private boolean isFreshInOldGap(Replica replica, Header header, int now) {
+        return scenario.has(Feature.EVICTED_RETIREMENTS)
+                && now >= replica.gapTick() + Scenario.LIFETIME
+                && TermRules.isClaimedAfterGap(header.rank(), replica.gapTermNumber());
+    }
+
     /** Returns {@code replica} after it has received {@code header} from anyone. */
     Replica storeHeader(Replica replica, Header header, int now) {
         boolean isValid = header.isLive(now) || (header.isClaim() && !rules.contains(Rule.EXPIRED_CLAIM_IS_REFUSED));
@@ -134,13 +148,18 @@ final class ReplicaModel {
         Replica result = replica;
         if (!header.isClaim() && isNewer(header, replica.record())) {
             result = result.withRecord(header, now + Scenario.LIFETIME);
+            if (replica.fence().equals(replica.record().rank().getTerm())
+                    && replica.fence().isAbove(header.rank())) {
+                // The record's row is the fence of its term, so a resumption with a lower term replaces both.
+                result = result.withFence(header.rank().getTerm(), now + getFenceRetention());
+            }
         }
         if (passesFence(header.rank(), replica.fence())
                 && (header.isClaim() || rules.contains(Rule.STORE_RENEWS_THE_FENCE))) {
             result = result.withFence(header.rank().getTerm(), now + getFenceRetention());
         }
         boolean closesGap = isRepairTerm(replica, header)
-                && acknowledges(replica, header)
+                && acknowledges(replica, header, now)
                 && (!header.isClaim() || !rules.contains(Rule.REPAIR_NEEDS_A_RECORD));
         return closesGap ? result.withReadiness(Readiness.READY) : result;
     }
@@ -180,7 +199,7 @@ final class ReplicaModel {
     private boolean isRetained(Header record) {
         return !scenario.has(Feature.EVICTED_RETIREMENTS)
                 && rules.contains(Rule.RETIREMENT_KEEPS_THE_RECORD)
-                && TermRules.isRetained(record.rank(), record.readers());
+                && TermRules.isRetained(record.rank(), record.readers() != Operation.EVERYONE);
     }
 
     private Rank getRetainedFence(Replica replica) {

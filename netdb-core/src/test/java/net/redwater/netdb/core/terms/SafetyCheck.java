@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.terms;
 
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
 import net.redwater.netdb.core.terms.Scenario.Feature;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,13 @@ final class SafetyCheck {
                 && !other.isLive(saved.date())) {
             return null;
         }
+        // A resumed term has changed nothing, and cannot know of an unsaved change that its disk lacks.
+        if ((state.resumedCalls & saved.origin().call()) != 0
+                && saved.rank().nonce() / 64 == other.rank().nonce() / 64
+                && saved.rank().nonce() < other.rank().nonce()
+                && !scenario.has(Feature.STRICT_RESUMPTION)) {
+            return null;
+        }
         if (isNewer && isEarlier(other, saved)) {
             return Violation.HIDDEN_SAVE;
         }
@@ -86,7 +94,7 @@ final class SafetyCheck {
                 ? Operation.EVERYONE
                 : scenario.has(Feature.PRIVATE_KEY_FILE)
                                 && !other.origin().operation().isWithdrawal()
-                        ? TermRules.UNLISTED_READERS
+                        ? Operation.UNLISTED_READERS
                         : 0;
         int addedReaders = other.readers() & ~saved.readers() & protectedReaders;
         if (addedReaders == 0 || (addedReaders & ~computeReadmittedReaders(state, saved)) == 0) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import net.redwater.netdb.core.record.TermRules;
 
 /**
  * The bounds of one search. At tick 0 all replicas hold a saved record of the first host, which holds its term.
@@ -26,6 +27,10 @@ final class Scenario {
         EVICTED_RETIREMENTS,
         PRIVATE_KEY_FILE,
         HOST_RESTORE,
+        /** The second host runs on a copy of the first one's disk. */
+        HOST_COPY,
+        /** An unsaved change that a restored disk lacks hides no save of the resumed term. The design does not achieve this. */
+        STRICT_RESUMPTION,
         /** Replicas repair their gaps, and hosts await wide saves. */
         REPAIR,
         /** All losses of disks happen between calls, and the second one at once. That leaves room for one more call. */

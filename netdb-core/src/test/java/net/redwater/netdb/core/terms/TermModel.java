@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.Host.Phase;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
 import net.redwater.netdb.core.terms.Replica.Readiness;
@@ -58,6 +60,9 @@ final class TermModel {
         state.hosts[0].newest = record;
         state.hosts[0].leaseStart = 0;
         state.hosts[0].settledReaders = scenario.has(Feature.REPAIR) ? scenario.initialReaders : Host.UNSETTLED;
+        if (scenario.has(Feature.HOST_COPY)) {
+            hostModel.restoreHost(state, 1, state.hosts[0]);
+        }
         return state;
     }
 

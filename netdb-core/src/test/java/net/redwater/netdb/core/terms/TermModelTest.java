@@ -116,6 +116,29 @@ class TermModelTest {
                 .isEqualTo(Violation.READMITTED_CLIENT);
     }
 
+    /** A fresh term exceeds only the lost fences of its generation (T9). */
+    @Test
+    void unsavedRecordOfALostGenerationHidesASaveOfTheMasterKey() {
+        Scenario scenario = new Scenario(2)
+                .withHost(1, 1, Operation.RENEW)
+                .withHost(Scenario.MASTER_KEY, 1, Operation.RENEW)
+                .withOneReplica()
+                .withTicks(2)
+                .withLostDisks(1)
+                .withFeatures(Feature.EVICTED_RETIREMENTS);
+
+        assertThat(searchAllStates("lost generation", scenario, ALL_RULES).violation())
+                .isEqualTo(Violation.HIDDEN_SAVE);
+    }
+
+    @Test
+    void unsavedChangeThatARestoredDiskLacksHidesARenewal() {
+        Scenario scenario = Configuration.RESTORED_HOST.createScenario().withFeatures(Feature.STRICT_RESUMPTION);
+
+        assertThat(searchAllStates("lost change", scenario, ALL_RULES).violation())
+                .isEqualTo(Violation.HIDDEN_SAVE);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "ABC, ABC",
@@ -134,6 +157,9 @@ class TermModelTest {
                     .isFalse();
             assertThat(quorums.wideSave().test(mask) && quorums.repairRead().test(others))
                     .as("a repair read that misses a wide save")
+                    .isFalse();
+            assertThat(quorums.confirmedClaim().test(mask) && !quorums.save().test(mask))
+                    .as("a confirmed claim that is no save")
                     .isFalse();
             assertThat(quorums.confirmedSave().test(mask) && !quorums.wideSave().test(mask))
                     .as("a confirmed save that is not wide")

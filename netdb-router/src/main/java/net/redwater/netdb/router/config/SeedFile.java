@@ -12,7 +12,7 @@ import net.redwater.netdb.core.wire.Checksums;
 import net.redwater.netdb.router.toml.ConfigurationException;
 
 /**
- * The key file format: one line, {@code netdb-KIND-key:VERSION:KEY:CRC32C}. Version 1 has a seed, and 2 a delegated key.
+ * The key file format: one line, {@code netdb-KIND-key:VERSION:KEY:CRC32C}. Version 1 has a seed, 2 a delegated key, and 3 either with the flag of a private service.
  * The checksum keeps a damaged backup from
  * silently becoming another identity. Error messages never repeat the seed.
  */
@@ -23,9 +23,11 @@ enum SeedFile {
 
     private static final String SEED_VERSION = "1";
     private static final String DELEGATED_VERSION = "2";
+    private static final String PRIVATE_VERSION = "3";
     private static final Pattern SYNTAX =
             Pattern.compile("\uFEFF?[\\s\\h]*netdb-(router|service|operator)-key:([0-9]{1,4}):([^\\s\\h]*)[\\s\\h]*");
-    private static final Pattern PAYLOAD_SYNTAX = Pattern.compile("(\\p{XDigit}{64}|\\p{XDigit}{368}):\\p{XDigit}{8}");
+    private static final Pattern PAYLOAD_SYNTAX =
+            Pattern.compile("((?:\\p{XDigit}{64}|\\p{XDigit}{368})(?:01)?):\\p{XDigit}{8}");
 
     /** Writes a new random seed to {@code file}, which must not exist, and returns it. */
     byte[] createSeed(Path file) throws IOException {
@@ -53,7 +55,8 @@ enum SeedFile {
             throw new ConfigurationException(
                     sourceName + ": expected a " + getKind() + " key, got a " + line.group(1) + " key");
         }
-        List<String> versions = this == SERVICE ? List.of(SEED_VERSION, DELEGATED_VERSION) : List.of(SEED_VERSION);
+        List<String> versions =
+                this == SERVICE ? List.of(SEED_VERSION, DELEGATED_VERSION, PRIVATE_VERSION) : List.of(SEED_VERSION);
         if (!versions.contains(line.group(2))) {
             throw new ConfigurationException(sourceName + ": key format version is " + line.group(2)
                     + ", but this release supports version " + String.join(" or ", versions));
@@ -70,6 +73,9 @@ enum SeedFile {
     }
 
     private static String getVersion(byte[] key) {
+        if (key.length % 2 == 1) {
+            return PRIVATE_VERSION;
+        }
         return key.length == Identity.SEED_BYTES ? SEED_VERSION : DELEGATED_VERSION;
     }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.router.toml.ConfigurationException;
@@ -21,6 +22,15 @@ public final class ServiceKeyFile {
      */
     public static ServiceIdentity create(Path file) throws IOException {
         return decodeIdentity(file.toString(), SeedFile.SERVICE.createSeed(file));
+    }
+
+    /** Like {@link #create}, for a service that neither this key nor its delegations publish without a list of authorized clients. */
+    public static ServiceIdentity createPrivate(Path file) throws IOException {
+        ServiceIdentity service = ServiceIdentity.derive(
+                        new StandardCryptoSuite(), PrivateFiles.generateSecret(Identity.SEED_BYTES))
+                .withPrivateFlag();
+        SeedFile.SERVICE.writeKey(file, service.encode());
+        return service;
     }
 
     /**

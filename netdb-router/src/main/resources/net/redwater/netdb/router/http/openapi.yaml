@@ -531,7 +531,7 @@ components:
     Address: { type: string, pattern: "^rwsa[a-z2-7]{84}$" }
     ClientName: { type: string, pattern: "^[A-Za-z0-9_-]{1,32}$" }
     Options:
-      description: Data for the application. The whole signed record is at most 4,096 bytes.
+      description: Data for the application. The whole signed record is at most 4,110 bytes.
       type: object
       additionalProperties: { type: string }
     EntryPoint:

@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.checker;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -68,10 +69,10 @@ final class AnswerChecker {
                 .filter(later -> later.routerIndex() == publish.routerIndex()
                         && later.startMicros() >= publish.startMicros()
                         && later.startMicros() <= publish.endMicros()
-                        && !ServiceKeys.isLaterDelegation(later.version(), publish.version()))
-                .mapToLong(Operation::version)
-                .max()
-                .orElseThrow();
+                        && !ServiceKeys.isLaterDelegation(later.getRank(), publish.getRank()))
+                .max(Comparator.comparing(Operation::getRank))
+                .orElseThrow()
+                .version();
     }
 
     /** Returns the save that {@code operation} has to reflect. That of a later delegation retires a key even after its expiry (R2). */
@@ -81,8 +82,8 @@ final class AnswerChecker {
                 operation.startMicros() - allowanceMicros,
                 candidate -> operation.isFound() || !truth.getClockBounds().isExpiredAtStart(candidate));
         boolean outlastsExpiry = save != null
-                && (ServiceKeys.isLaterDelegation(save.version(), operation.version())
-                        || (operation.outcome().isSave() && ServiceKeys.isDelegatedVersion(save.version())));
+                && (ServiceKeys.isLaterDelegation(save.getRank(), key.getRank(operation.version()))
+                        || (operation.outcome().isSave() && save.getRank().generation() > 0));
         return outlastsExpiry ? save : key.retainIfLive(save, operation, truth);
     }
 

@@ -130,7 +130,7 @@ final class AvailabilityChecker {
                         || publish.message().equals(RejectionReason.DELEGATION_SUPERSEDED.name()))
                 && truth.getKeyHistory(publish.key())
                         .streamPublishes()
-                        .anyMatch(other -> ServiceKeys.isLaterDelegation(other.version(), publish.version())
+                        .anyMatch(other -> ServiceKeys.isLaterDelegation(other.getRank(), publish.getRank())
                                 && other.startMicros() <= publish.endMicros() + allowanceMicros);
     }
 

@@ -101,8 +101,11 @@ final class DataLossModel {
 
     private boolean isHolder(RouterTimeline replica, Operation save, ReplicaSet replicas, Period period) {
         return !isDiskGone(replica, period)
-                && snapshots.getVersion(replica.index(), replicas.closest().position(), period.fromMicros())
-                        >= save.version();
+                && !truth.getKeyHistory(save.key())
+                        .isBelow(
+                                snapshots.getVersion(
+                                        replica.index(), replicas.closest().position(), period.fromMicros()),
+                                save);
     }
 
     /** A replica that never returns keeps its disk: its successors must not answer without it (R7). */

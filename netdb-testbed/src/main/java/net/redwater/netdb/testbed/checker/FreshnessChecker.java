@@ -43,7 +43,7 @@ final class FreshnessChecker {
                 && key.getReplicaSets(lookup).stream()
                         .allMatch(replicas -> precondition.holdsForReplicas(replicas, requiredSave))
                 && precondition.holdsForReader()) {
-            checkLiveKeyLookup(lookup, requiredSave, true);
+            checkLiveKeyLookup(lookup, requiredSave, key, true);
             return save;
         }
         if (!excused && !(requiredVersionLost && save != null)) {
@@ -52,23 +52,23 @@ final class FreshnessChecker {
         if (!truth.isConnected(lookup)) {
             report.incrementCount(CheckCount.DISCONNECTED_LOOKUPS);
         } else if (save != null) {
-            checkLiveKeyLookup(lookup, save, false);
+            checkLiveKeyLookup(lookup, save, key, false);
         } else if (lookup.outcome().isFailure()) {
             findings.addOperation(FindingKind.FAILED_MISSING_KEY_LOOKUP, "no answer", lookup, null);
         }
         return save;
     }
 
-    static boolean isStale(Operation lookup, Operation save) {
-        return lookup.isFound() && lookup.version() < save.version();
+    static boolean isStale(Operation lookup, Operation save, KeyHistory key) {
+        return lookup.isFound() && key.isBelow(lookup.version(), save);
     }
 
-    private void checkLiveKeyLookup(Operation lookup, Operation save, boolean promised) {
+    private void checkLiveKeyLookup(Operation lookup, Operation save, KeyHistory key, boolean promised) {
         report.incrementCount(promised ? CheckCount.PROMISE_1_LOOKUPS : CheckCount.OUTSIDE_PRECONDITION_LOOKUPS);
-        if (promised && lookup.isAnswer() && lookup.version() < save.version()) {
+        if (promised && lookup.isAnswer() && key.isBelow(lookup.version(), save)) {
             report.incrementCount(CheckCount.PROMISE_1_WRONG_ANSWERS);
         }
-        if (isStale(lookup, save)) {
+        if (isStale(lookup, save, key)) {
             findings.addOperation(
                     promised ? FindingKind.PROMISE_1 : FindingKind.STALE_LOOKUP, "stale record", lookup, save);
         } else if (!lookup.isFound() || lookup.endMicros() - lookup.scheduledMicros() > Operation.DEADLINE_MICROS) {
@@ -88,7 +88,7 @@ final class FreshnessChecker {
         if (key.getReplicaSets(lookup).stream()
                 .allMatch(replicas -> coversConfirmedRead(replicas, startMicros, endMicros))) {
             report.incrementCount(CheckCount.CONFIRMED_READS);
-            if (lookup.version() < save.version()) {
+            if (key.isBelow(lookup.version(), save)) {
                 findings.addOperation(FindingKind.CONFIRMED_READ, "answer older than a confirmed save", lookup, save);
             }
         }

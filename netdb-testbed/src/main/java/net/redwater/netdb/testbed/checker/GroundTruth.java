@@ -130,7 +130,7 @@ final class GroundTruth {
         Operation save = key.findNewestSave(lookup.startMicros());
         return key.streamPublishes()
                 .filter(publish -> publish.startMicros() <= lookup.endMicros()
-                        && (save == null || publish.version() >= save.version()))
+                        && (save == null || !save.getRank().isAbove(publish.getRank())))
                 .anyMatch(publish -> hasMajorityRewind(publish, lookup));
     }
 

@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
-import net.redwater.netdb.testbed.plan.ServiceKeys;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.PartialReport;
@@ -126,7 +126,9 @@ final class IntegrityChecker {
     /** Versions follow the clock (R1), so the distance from {@code previous} tells when the version was signed. */
     private boolean mayBeLostInCrash(Operation lookup, Operation previous) {
         long signedMicros = previous.startMicros()
-                + (lookup.version() - previous.version()) * ServiceKeys.getMillisPerVersion(lookup.version()) * 1000;
+                + (long) (1e6
+                        * (double) (lookup.version() - previous.version())
+                        / (double) (previous.term().hasTerm() ? TermRules.computeClockSequence(1000) : 1000));
         RouterTimeline publisher = truth.getRouter(previous.routerIndex());
         return signedMicros <= lookup.endMicros() + report.measurement().clockAllowanceMicros()
                 && publisher.isStopped(signedMicros, signedMicros + MAX_UNRECORDED_MICROS)

@@ -9,6 +9,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
@@ -23,8 +25,10 @@ final class KeyHistory {
     private final FloodfillTrie seniors;
     private final ClockBounds clocks;
 
-    /** A publisher that has lost its disk can sign a version twice, since a delegation's clock version lasts seconds. */
+    /** A publisher that has lost its disk can sign a version twice. */
     private final NavigableMap<Long, List<Operation>> publishesByVersion = new TreeMap<>(Comparator.reverseOrder());
+
+    private final NavigableMap<Rank, List<Operation>> publishesByRank = new TreeMap<>(Comparator.reverseOrder());
 
     private final Map<Long, ReplicaSet> replicasByEpoch = new TreeMap<>();
 
@@ -40,6 +44,26 @@ final class KeyHistory {
         publishesByVersion
                 .computeIfAbsent(publish.version(), unused -> new ArrayList<>(1))
                 .add(publish);
+        publishesByRank
+                .computeIfAbsent(publish.getRank(), unused -> new ArrayList<>(1))
+                .add(publish);
+    }
+
+    /** Returns the rank of {@code version}. One that is in no history is taken to have the term of the version before it. */
+    Rank getRank(long version) {
+        Operation publish = findPublish(version);
+        if (publish != null) {
+            return publish.getRank();
+        }
+        Operation previous = findPreviousPublish(version);
+        return previous != null && previous.term().hasTerm()
+                ? previous.term().withSequence(version)
+                : TermRules.convertVersion(version);
+    }
+
+    /** Returns whether {@code version}, which is 0 for no record, has a lower rank than {@code publish} (T1). */
+    boolean isBelow(long version, Operation publish) {
+        return version != publish.version() && publish.getRank().isAbove(getRank(version));
     }
 
     List<Operation> getPublishes(long version) {
@@ -56,9 +80,9 @@ final class KeyHistory {
 
     /** Returns whether the record of {@code otherVersion} supersedes that of {@code version}, which is 0 for no record (R1, R2). */
     boolean isOlder(long version, long otherVersion) {
-        return version < otherVersion
+        return getRank(otherVersion).isAbove(getRank(version))
                 ? getPublishes(otherVersion).stream().noneMatch(higher -> isResumedBy(version, higher))
-                : version > otherVersion
+                : version != otherVersion
                         && !getPublishes(version).isEmpty()
                         && getPublishes(version).stream().allMatch(higher -> isResumedBy(otherVersion, higher));
     }
@@ -69,14 +93,14 @@ final class KeyHistory {
 
     /**
      * Returns whether the record of {@code later} supersedes that of {@code earlier} even with a lower version (R2). It must be dated a skew
-     * after that one's expiry, also in true time, so that no wrong clock excuses a lower version. No master key signs in a range here.
+     * after that one's expiry, also in true time, so that no wrong clock excuses a lower version.
      */
     private boolean isResumedAfter(Operation later, Operation earlier) {
         long lifetimeMillis = clocks.serviceLifetimeMillis();
         long dateMillis = Math.min(
                 clocks.getExpiryMillis(later) - lifetimeMillis, later.endMicros() / 1000 + clocks.maxErrorMillis());
-        return ServiceKeys.isDelegatedVersion(earlier.version())
-                && !ServiceKeys.isLaterDelegation(earlier.version(), later.version())
+        return TermRules.mayYield(earlier.getRank())
+                && !ServiceKeys.isLaterDelegation(earlier.getRank(), later.getRank())
                 && dateMillis
                         >= clocks.getTrueExpiryMillis(earlier.expiresAtMillis(), earlier) + clocks.getMaxSkewMillis();
     }
@@ -84,10 +108,8 @@ final class KeyHistory {
     /** Returns the publish of the highest version below {@code version}. */
     @Nullable
     Operation findPreviousPublish(long version) {
-        return streamPublishes()
-                .filter(publish -> publish.version() < version)
-                .findFirst()
-                .orElse(null);
+        Map.Entry<Long, List<Operation>> entry = publishesByVersion.higherEntry(version);
+        return entry == null ? null : entry.getValue().get(0);
     }
 
     /** Returns the newest publish that was saved before {@code timeMicros}. */
@@ -135,7 +157,7 @@ final class KeyHistory {
             return null;
         }
         boolean replacedByExpired = !lookup.isFound()
-                && publishesByVersion.headMap(save.version()).values().stream()
+                && publishesByRank.headMap(save.getRank()).values().stream()
                         .flatMap(List::stream)
                         .anyMatch(newer -> newer.startMicros() <= lookup.endMicros()
                                 && !isResumedAfter(save, newer)
@@ -155,10 +177,9 @@ final class KeyHistory {
     boolean isNewestVersionFutureDated(Operation lookup, GroundTruth truth) {
         Operation save = findNewestSave(lookup.startMicros());
         // A save that is itself dated so far ahead may have inherited the date of any earlier version.
-        long minVersion =
-                save == null || truth.isServiceSaveFutureDated(save, lookup) ? Long.MIN_VALUE : save.version();
+        Rank minRank = save == null || truth.isServiceSaveFutureDated(save, lookup) ? Rank.NONE : save.getRank();
         return streamPublishes()
-                .filter(publish -> publish.startMicros() <= lookup.endMicros() && publish.version() >= minVersion)
+                .filter(publish -> publish.startMicros() <= lookup.endMicros() && !minRank.isAbove(publish.getRank()))
                 .anyMatch(publish -> truth.isFutureDated(publish, lookup.getStartWallTimeMillis())
                         || truth.isFutureDatedByToleratedErrors(publish, lookup));
     }
@@ -181,7 +202,7 @@ final class KeyHistory {
     }
 
     Stream<Operation> streamPublishes() {
-        return publishesByVersion.values().stream().flatMap(List::stream);
+        return publishesByRank.values().stream().flatMap(List::stream);
     }
 
     Stream<Operation> streamSaves() {
@@ -233,11 +254,11 @@ final class KeyHistory {
 
     private @Nullable Operation findNewest(Predicate<Operation> predicate) {
         Operation newest = null;
-        for (List<Operation> publishes : publishesByVersion.values()) {
+        for (List<Operation> publishes : publishesByRank.values()) {
             for (Operation publish : publishes) {
                 if ((newest == null || isResumedAfter(publish, newest)) && predicate.test(publish)) {
                     newest = publish;
-                    if (!ServiceKeys.isDelegatedVersion(newest.version())) {
+                    if (!TermRules.mayYield(newest.getRank())) {
                         return newest;
                     }
                 }

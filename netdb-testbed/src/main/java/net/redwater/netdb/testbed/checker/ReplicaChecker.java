@@ -119,7 +119,7 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
                 || replica.hasFault(fault -> preventsTable(fault, windowStartMicros))) {
             return false;
         }
-        return held.version() >= save.version()
+        return !isBelow(held.version(), save)
                 || neighborhood.getClosest(nowMicros).stream()
                         .anyMatch(peer -> isSource(peer, held, save, windowStartMicros))
                 || (neighborhood.hasTolerableFaults(windowStartMicros, nowMicros)
@@ -161,11 +161,15 @@ final class ReplicaChecker implements ReplicaLog.Visitor {
         }
         // A replica may refuse a store, and a store and its one repetition can both be lost.
         boolean missedStore = snapshots.hasSnapshotSince(peer.index(), windowStartMicros)
-                && snapshots.getVersion(peer.index(), neighborhood.position(), held.timeMicros()) < save.version();
+                && isBelow(snapshots.getVersion(peer.index(), neighborhood.position(), held.timeMicros()), save);
         return (truth.isConnected(save)
                         && !missedStore
                         && neighborhood.isAmongClosest(peer, save.startMicros())
                         && !peer.isFaulty(save.startMicros(), held.timeMicros()))
-                || snapshots.getVersion(peer.index(), neighborhood.position(), windowStartMicros) >= save.version();
+                || !isBelow(snapshots.getVersion(peer.index(), neighborhood.position(), windowStartMicros), save);
+    }
+
+    private boolean isBelow(long version, Operation save) {
+        return truth.getKeyHistory(save.key()).isBelow(version, save);
     }
 }

@@ -108,7 +108,7 @@ final class SaveChecker {
                 || snapshots
                         .streamAcknowledgedVersions(
                                 replica.index(), position, new Period(save.startMicros(), save.endMicros() + 1))
-                        .anyMatch(version -> version >= save.version()
+                        .anyMatch(version -> !key.isBelow(version, save)
                                 && key.getPublishes(version).stream()
                                         .anyMatch(publish -> publish.routerIndex() == save.routerIndex()));
     }

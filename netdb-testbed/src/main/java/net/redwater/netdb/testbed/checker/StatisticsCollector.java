@@ -146,7 +146,7 @@ final class StatisticsCollector {
             }
         } else if (started) {
             statistics.lookups().addOperation(lookup);
-            if (liveSave != null && FreshnessChecker.isStale(lookup, liveSave)) {
+            if (liveSave != null && FreshnessChecker.isStale(lookup, liveSave, truth.getKeyHistory(lookup.key()))) {
                 statistics.staleLookups().addOperation(lookup);
             }
         }

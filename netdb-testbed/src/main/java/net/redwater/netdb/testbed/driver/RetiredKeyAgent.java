@@ -9,6 +9,7 @@ import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.plan.RandomStream;
@@ -77,14 +78,15 @@ final class RetiredKeyAgent {
                                                 if (!signed.get()) {
                                                     // Identifies the delegation in the history.
                                                     versionListener.handleVersion(
-                                                            Objects.requireNonNull(key.delegation())
-                                                                    .getMinVersion(),
+                                                            TermRules.convertVersion(TermRules.computeFirstVersion(
+                                                                    Objects.requireNonNull(key.delegation())
+                                                                            .getGeneration())),
                                                             0);
                                                 }
                                                 callback.accept(result);
                                                 context.publishCounts.countResult(result);
                                             })));
                         });
-        publisher.close();
+        publisher.runWhenIdle(publisher::close);
     }
 }

@@ -19,7 +19,9 @@ final class ObservedStoreRequest extends ForwardingRequest {
     public void reply(byte[] payload, byte @Nullable [] attachment) {
         if (DirectoryReply.decode(payload) instanceof DirectoryReply.Stored) {
             StoreQuery query = StoreQuery.decode(getPayload());
-            recorder.recordAcknowledgment(query.routingKey(), query.stamp().version());
+            if (!query.isClaim()) {
+                recorder.recordAcknowledgment(query.routingKey(), query.stamp().version());
+            }
         }
         super.reply(payload, attachment);
     }

@@ -1,6 +1,8 @@
 package net.redwater.netdb.testbed.history;
 
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Rank;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.trace.LatencyParts;
 
 /**
@@ -12,6 +14,7 @@ import net.redwater.netdb.testbed.trace.LatencyParts;
  * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
  * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
  * @param message the reason of a failure, or empty
+ * @param term that of the record, or {@link Rank#NONE}
  * @param latencyParts the causes of the time from {@code scheduledMicros} to {@code endMicros}, as far as they are known
  */
 public record Operation(
@@ -26,12 +29,13 @@ public record Operation(
         int bodyChecksum,
         long clockOffsetMillis,
         String message,
+        Rank term,
         LatencyParts latencyParts) {
 
     /** Every call has to end within this time (R6). */
     public static final long DEADLINE_MICROS = 10_000_000;
 
-    /** Creates an operation that was not traced. */
+    /** Creates an operation that has no term and was not traced. */
     public Operation(
             int routerIndex,
             KeyId key,
@@ -56,6 +60,7 @@ public record Operation(
                 bodyChecksum,
                 clockOffsetMillis,
                 message,
+                Rank.NONE,
                 LatencyParts.NONE);
     }
 
@@ -71,7 +76,14 @@ public record Operation(
                 expiresAtMillis,
                 bodyChecksum,
                 clockOffsetMillis,
-                message);
+                message,
+                term,
+                LatencyParts.NONE);
+    }
+
+    /** Returns the rank of the record that was published or found. */
+    public Rank getRank() {
+        return term.hasTerm() ? term.withSequence(version) : TermRules.convertVersion(version);
     }
 
     public boolean isFound() {

@@ -3,6 +3,7 @@ package net.redwater.netdb.testbed.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.testbed.trace.LatencyParts;
 
 /** A sequence of operations at about 40 bytes each. Times are stored as differences, which keeps the varints short. */
@@ -39,6 +40,11 @@ final class OperationLog {
                 .append(operation.clockOffsetMillis())
                 .append(operation.message().length());
         operation.message().chars().forEach(log::append);
+        Rank term = operation.term();
+        log.append(term.termNumber());
+        if (term.hasTerm()) {
+            log.append(term.generation()).append(term.nonce());
+        }
         operation.latencyParts().write(log::append);
         previousRouterIndex = operation.routerIndex();
         previousScheduledMicros = operation.scheduledMicros();
@@ -97,6 +103,7 @@ final class OperationLog {
                     (int) cursor.read(),
                     cursor.read(),
                     readMessage(),
+                    readTerm(),
                     LatencyParts.read(() -> (int) cursor.read()));
         }
 
@@ -106,6 +113,11 @@ final class OperationLog {
                 message.append((char) cursor.read());
             }
             return message.toString();
+        }
+
+        private Rank readTerm() {
+            long termNumber = cursor.read();
+            return termNumber == 0 ? Rank.NONE : new Rank(cursor.read(), termNumber, cursor.read(), 0);
         }
     }
 }

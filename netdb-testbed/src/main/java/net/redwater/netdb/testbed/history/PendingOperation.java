@@ -1,5 +1,6 @@
 package net.redwater.netdb.testbed.history;
 
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.wire.Checksums;
 import net.redwater.netdb.testbed.trace.PathTracer;
@@ -11,6 +12,7 @@ final class PendingOperation {
     private final long scheduledMicros;
     private final long startMicros;
     private long version;
+    private Rank term = Rank.NONE;
     private long expiresAtMillis;
     private int bodyChecksum;
     private String message = "";
@@ -26,8 +28,9 @@ final class PendingOperation {
         this.message = message;
     }
 
-    void setVersion(long version, long expiresAtMillis) {
-        this.version = version;
+    void setVersion(Rank rank, long expiresAtMillis) {
+        version = rank.sequence();
+        term = rank.hasTerm() ? rank.getTerm() : Rank.NONE;
         this.expiresAtMillis = expiresAtMillis;
     }
 
@@ -36,8 +39,7 @@ final class PendingOperation {
     }
 
     void setRecord(SignedRecord record) {
-        version = record.getStamp().version();
-        expiresAtMillis = record.getHeader().expiresAtMillis();
+        setVersion(record.getHeader().rank(), record.getHeader().expiresAtMillis());
     }
 
     void setBody(byte[] plaintext) {
@@ -66,6 +68,7 @@ final class PendingOperation {
                 bodyChecksum,
                 clockOffsetMillis,
                 message,
+                term,
                 tracer.findParts(scheduledMicros, endMicros));
     }
 }

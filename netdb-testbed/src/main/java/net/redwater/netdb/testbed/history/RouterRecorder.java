@@ -16,6 +16,7 @@ import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.membership.FloodfillState;
 import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.node.Interceptors;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -167,7 +168,7 @@ public final class RouterRecorder implements NodeObserver {
         operation.startTrace(tracer);
         operation.setBody(body.encode());
         publish.accept(
-                (version, expiresAtMillis) -> recordVersion(operation, version, expiresAtMillis),
+                (rank, expiresAtMillis) -> recordVersion(operation, rank, expiresAtMillis),
                 anonymityMonitor.expectTunnelRequest(key).andThen(result -> recordResult(operation, result)));
     }
 
@@ -309,9 +310,7 @@ public final class RouterRecorder implements NodeObserver {
                 operation.setBody(record.getBody());
             } else {
                 recordVersion(
-                        operation,
-                        record.getHeader().version(),
-                        record.getHeader().expiresAtMillis());
+                        operation, record.getHeader().rank(), record.getHeader().expiresAtMillis());
             }
         }
 
@@ -323,11 +322,11 @@ public final class RouterRecorder implements NodeObserver {
     }
 
     /** Replicas may hold every version that a publish has signed (R1), so each but the last is recorded as abandoned. */
-    private void recordVersion(PendingOperation publish, long version, long expiresAtMillis) {
+    private void recordVersion(PendingOperation publish, Rank rank, long expiresAtMillis) {
         if (publish.hasVersion()) {
             publishes.append(completeOperation(publish, Outcome.ABANDONED));
         }
-        publish.setVersion(version, expiresAtMillis);
+        publish.setVersion(rank, expiresAtMillis);
     }
 
     private PendingOperation beginOperation(OperationLog log, KeyId key, long scheduledMicros) {

@@ -161,10 +161,22 @@ final class HostileFloodfill {
             // The upload goes to one replica at a time, so taking it without flooding also delays the honest ones.
             request.requestUpload(upload -> {});
             request.reply(new DirectoryReply.Stored(false).encode(), null);
+        } else if (query.isClaim()
+                && RequestType.of(request.getPayload()) == RequestType.STORE
+                && (mode == MisbehaviorMode.STALE
+                        || mode == MisbehaviorMode.NOT_FOUND
+                        || (mode == MisbehaviorMode.FORGE && random.nextBoolean()))) {
+            // It grants the claim without keeping a fence, and shows what it would show a lookup.
+            answerQuery(
+                    mode,
+                    request,
+                    honestHandler,
+                    query.getRecordKey(),
+                    answer -> new DirectoryReply.Stored(false, answer.stamp(), false).encode());
         } else if (mode == MisbehaviorMode.FORGE && RequestType.of(request.getPayload()) == RequestType.STORE) {
             request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(),
-                    forger.createForgery(routingKey).attachment());
+                    forger.createForgery(query.getRecordKey()).attachment());
         } else {
             honestHandler.handleRequest(observedRequest);
         }

@@ -7,9 +7,11 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -72,7 +74,7 @@ final class RecordForger {
     }
 
     Forgery createForgery(RoutingKey routingKey, Kind kind) {
-        VersionStamp claimedStamp = new VersionStamp(getClaimedVersion(), random.nextLong());
+        VersionStamp claimedStamp = new VersionStamp(getClaimedRank(), random.nextLong());
         return switch (kind) {
             case BAD_SIGNATURE -> decodeForgery(raiseVersion(getOriginal(routingKey)));
             case ALTERED_BODY -> decodeForgery(alterBody(getOriginal(routingKey)));
@@ -92,8 +94,9 @@ final class RecordForger {
         };
     }
 
-    private long getClaimedVersion() {
-        return environment.clock().getWallTimeMillis() + VERSION_LEAD_MILLIS;
+    private Rank getClaimedRank() {
+        long timeMillis = environment.clock().getWallTimeMillis() + VERSION_LEAD_MILLIS;
+        return new Rank(0, timeMillis, 0, TermRules.computeClockSequence(timeMillis));
     }
 
     /** Returns the owner's newest record, or the attacker's own for a key that nobody has published. */
@@ -108,11 +111,13 @@ final class RecordForger {
                 header.networkId(),
                 header.type(),
                 header.publicKey(),
-                header.version() + VERSION_LEAD_MILLIS,
+                header.rank().withSequence(header.version() + VERSION_LEAD_MILLIS),
+                header.retained(),
                 header.publishTimeMillis(),
                 header.expiresAtMillis(),
                 header.bodyHash(),
-                header.delegation());
+                header.delegation(),
+                header.rewindExponent());
         byte[] bytes = original.getBytes().clone();
         System.arraycopy(forgedHeader.encode(), 0, bytes, 0, header.getByteCount());
         return bytes;
@@ -131,8 +136,10 @@ final class RecordForger {
                 crypto,
                 parameters,
                 ServiceIdentity.derive(crypto, environment.generateRandomBytes(Identity.SEED_BYTES)),
-                getClaimedVersion(),
+                getClaimedRank(),
+                false,
                 environment.clock().getWallTimeMillis(),
+                0,
                 environment.generateRandomBytes(BODY_BYTES));
     }
 
@@ -150,8 +157,10 @@ final class RecordForger {
                 crypto,
                 parameters,
                 new ServiceIdentity(attacker.seed(), attacker.signingKeyPair(), attacker.address(), delegation),
-                delegation.getMinVersion(),
+                new Rank(delegation.getGeneration(), nowMillis, 0, 1),
+                false,
                 nowMillis,
+                0,
                 environment.generateRandomBytes(BODY_BYTES));
     }
 

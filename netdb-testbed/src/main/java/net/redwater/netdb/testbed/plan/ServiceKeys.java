@@ -1,13 +1,14 @@
 package net.redwater.netdb.testbed.plan;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.AuthorizedAddress;
 import net.redwater.netdb.core.record.ClientKey;
 import net.redwater.netdb.core.record.ClientPublicKey;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.router.toml.Durations;
@@ -18,16 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which services of a run publish with which delegated key, and which admit only authorized clients. */
 public final class ServiceKeys {
-    /** How long a delegation's clock version lasts. The delegation then lasts 36 days, which is longer than any run. */
-    private static final long MILLIS_PER_DELEGATED_VERSION = 3000;
+    /** Longer than any run. */
+    private static final Duration DELEGATION_VALIDITY = Duration.ofDays(36);
 
     private static final Instant ISSUED_AT =
             Instant.ofEpochMilli(Plan.START_MILLIS).minusSeconds(3600);
-
-    /** Above every version that counts milliseconds. */
-    private static final long MIN_DELEGATED_VERSION = 1L << 50;
-
-    private static final long DELEGATION_VERSION_COUNT = 2 * Delegation.CLOCK_VERSION_COUNT;
 
     /** The one key of all readers. */
     private static final ClientKey READER_KEY = ClientKey.of(new byte[CryptoSuite.KEY_BYTES]);
@@ -53,19 +49,9 @@ public final class ServiceKeys {
         }
     }
 
-    /** Returns the time by which a publisher's clock has advanced when its versions have advanced by one from {@code version}. */
-    public static long getMillisPerVersion(long version) {
-        return version < MIN_DELEGATED_VERSION ? 1 : MILLIS_PER_DELEGATED_VERSION;
-    }
-
-    public static boolean isDelegatedVersion(long version) {
-        return version >= MIN_DELEGATED_VERSION;
-    }
-
-    /** Returns whether a later delegation signed {@code version} than {@code otherVersion}. */
-    public static boolean isLaterDelegation(long version, long otherVersion) {
-        return isDelegatedVersion(otherVersion)
-                && version / DELEGATION_VERSION_COUNT > otherVersion / DELEGATION_VERSION_COUNT;
+    /** Returns whether a later delegation signed {@code rank} than {@code otherRank}. No master key of a run has a generation. */
+    public static boolean isLaterDelegation(Rank rank, Rank otherRank) {
+        return otherRank.generation() > 0 && rank.generation() > otherRank.generation();
     }
 
     /** Returns the key with which a service starts. */
@@ -121,7 +107,7 @@ public final class ServiceKeys {
 
     private ServiceIdentity deriveDelegatedKey(int serviceIndex, Instant issuedAt) {
         ServiceIdentity master = identities.deriveService(serviceIndex);
-        Instant expiresAt = issuedAt.plusMillis(MILLIS_PER_DELEGATED_VERSION * Delegation.CLOCK_VERSION_COUNT);
+        Instant expiresAt = issuedAt.plus(DELEGATION_VALIDITY);
         return identities.applyCrypto(crypto -> master.delegate(crypto, issuedAt, expiresAt));
     }
 

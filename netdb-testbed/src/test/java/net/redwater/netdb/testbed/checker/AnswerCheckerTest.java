@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
 import net.redwater.netdb.testbed.report.CheckCount;
 import net.redwater.netdb.testbed.report.FindingKind;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AnswerCheckerTest {
     private static final OperationResult NOT_FOUND = new OperationResult.NotFound(false);
     private static final long RETIRED_VERSION = 1L << 51;
-    private static final long LATER_DELEGATION_VERSION = RETIRED_VERSION + 2 * Delegation.CLOCK_VERSION_COUNT;
+    private static final long LATER_DELEGATION_VERSION = RETIRED_VERSION + TermRules.computeFirstVersion(1);
 
     private final SyntheticRun run = new SyntheticRun();
     private final long oldVersion = run.addSave(1, true);

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
-import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.RejectionReason;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.RouterRecorder;
 import net.redwater.netdb.testbed.history.SyntheticRecords;
@@ -249,7 +249,7 @@ class AvailabilityCheckerTest {
     @Test
     void excusesOnlyTheRejectionOfARetiredKeyAsSuperseded() {
         long retiredVersion = 1L << 51;
-        long currentVersion = retiredVersion + 2 * Delegation.CLOCK_VERSION_COUNT;
+        long currentVersion = retiredVersion + TermRules.computeFirstVersion(1);
         run.addPublish(
                 20, currentVersion, new OperationResult.Saved(SyntheticRecords.createRecord(currentVersion), true));
         run.addPublish(30, retiredVersion, new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));

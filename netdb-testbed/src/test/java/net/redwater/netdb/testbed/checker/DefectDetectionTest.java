@@ -171,11 +171,11 @@ class DefectDetectionTest {
                 BASE_SCENARIO.replace("600s", "20s"),
                 Defect.NO_RETIREMENTS,
                 FindingKind.WRONG_ANSWER,
-                "220s",
+                "330s",
                 "{at = '0s', kind = 'delegate', targets = [1]}",
                 "{at = '5s', kind = 'retire', targets = [1]}",
-                "{at = '180s', kind = 'crash', role = 'floodfill', percent = 100, duration = '1s'}",
-                "{at = '195s', kind = 'retired_key', target = 1, role = 'relay', count = 1}");
+                "{at = '290s', kind = 'crash', role = 'floodfill', percent = 100, duration = '1s'}",
+                "{at = '305s', kind = 'retired_key', target = 1, role = 'relay', count = 1}");
 
         assertThat(report.getResults()
                         .findings()

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
 import net.redwater.netdb.testbed.history.Outcome;
@@ -36,7 +37,7 @@ class ScenarioDriverTest {
     }
 
     @Test
-    void everyPublishOfAServiceBeginsWithALookup() {
+    void updateOfAPublicServiceTakesNoFurtherClaim() {
         Scenario scenario = ScenarioFile.parse("test.toml", """
                 duration = "30s"
                 network = { routers = 50, floodfills = 20, services = 20, link_rtt_ms = [100, 100] }
@@ -46,11 +47,12 @@ class ScenarioDriverTest {
         List<Operation> publishes =
                 findPublishes(ScenarioSimulation.run(scenario).run(), 0, 30);
 
-        // A round trip through a tunnel crosses 4 links.
-        assertThat(publishes)
-                .hasSizeGreaterThanOrEqualTo(60)
-                .allSatisfy(publish ->
-                        assertThat(publish.endMicros() - publish.startMicros()).isGreaterThan(2 * 390_000));
+        assertThat(publishes).hasSizeGreaterThanOrEqualTo(60).allMatch(publish -> publish.outcome() == Outcome.SAVED);
+        assertThat(publishes.stream()
+                        .map(publish -> List.of(publish.key(), publish.term()))
+                        .distinct())
+                .as("terms of the services")
+                .hasSize(20);
     }
 
     @Test
@@ -125,18 +127,18 @@ class ScenarioDriverTest {
                 "at='10s', kind='delegate', targets=[1]",
                 "at='15s', duration='10s', kind='retired_key', target=1, role='relay', count=1");
         Predicate<Operation> isTarget = operation -> operation.key().equals(KeyId.ofService(0));
-        long oldVersion = findPublishes(result, 0, 10).stream()
+        Rank oldRank = findPublishes(result, 0, 10).stream()
                 .filter(isTarget)
                 .findFirst()
                 .orElseThrow()
-                .version();
+                .getRank();
 
         assertThat(findPublishes(result, 10, 10.001).stream().filter(isTarget))
                 .singleElement()
                 .matches(publish -> publish.outcome() == Outcome.SAVED
-                        && ServiceKeys.isLaterDelegation(publish.version(), oldVersion));
+                        && ServiceKeys.isLaterDelegation(publish.getRank(), oldRank));
         assertThat(findPublishes(result, 15, 30).stream().filter(isTarget))
-                .filteredOn(publish -> !ServiceKeys.isLaterDelegation(publish.version(), oldVersion))
+                .filteredOn(publish -> !ServiceKeys.isLaterDelegation(publish.getRank(), oldRank))
                 .extracting(Operation::outcome)
                 .containsExactly(Outcome.REJECTED, Outcome.REJECTED);
         assertThat(result.createReport("simulator", "stand-in").getViolationCount())

@@ -34,7 +34,7 @@ class ErasedFloodfillsTest {
                         .toList());
     }
 
-    /** If all 3 disks are lost, a higher version may have been saved, so they store the record without acknowledging it (R7). */
+    /** If all 3 disks are lost, a higher version may have been saved, so they store the claim without acknowledging it (R7). */
     @ParameterizedTest
     @CsvSource({"2, SAVED", "3, UNAVAILABLE"})
     void floodfillThatReachesOnlyTwoOthersFindsRelaysForAPublish(
@@ -70,7 +70,7 @@ class ErasedFloodfillsTest {
     }
 
     @Test
-    @KnownIssue(bug = "300", failure = "floodfills that hold the record")
+    @KnownIssue(bug = "300", failure = "floodfills that hold the claim")
     void erasedFoundersWithoutAFourthFindRelaysAfterTheirRestart() {
         for (long seed = 1; seed <= 30; seed++) {
             SimulatedNetwork network =
@@ -117,15 +117,17 @@ class ErasedFloodfillsTest {
         return network;
     }
 
-    /** Publishes a new service on the first floodfill, and asserts that the first 3 store its record. */
+    /** Publishes a new service on the first floodfill, and asserts that the first 3 store its claim. */
     private static OperationResult.Status publishOnThreeFloodfills(SimulatedNetwork network) {
         ServiceIdentity service = network.createService();
         OperationResult result = network.getRouter(0).publish(service, network.createRecord());
         assertThat(network.getRouters().subList(0, 3))
-                .filteredOn(floodfill -> floodfill.getNode().getStoredRecords().values().stream()
-                        .map(SignedRecord::getKey)
-                        .anyMatch(service.address().getKey()::equals))
-                .as("floodfills that hold the record")
+                .filteredOn(floodfill -> floodfill
+                                .getMetrics()
+                                .getCounter("floodfill_stored_claims", "")
+                                .getValue()
+                        > 0)
+                .as("floodfills that hold the claim")
                 .hasSize(3);
         return result.getStatus();
     }

@@ -23,7 +23,6 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -47,7 +46,6 @@ class ExplorationRegressionTest {
     }
 
     @Test
-    @KnownIssue(bug = "520", failure = "failure with the trigger", maxRunCount = 30)
     void publishJustAfterASharedBackwardStepIsSaved() {
         Optional<SeedFailure> failure = ScenarioExplorer.checkSeed(588);
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.testbed.trace.LatencyPart;
@@ -50,6 +51,7 @@ class HistoryFormatTest {
                         index,
                         -7,
                         "no tunnel",
+                        new Rank(index, Rank.MAX_TERM_NUMBER, Rank.MAX_NONCE, 0),
                         LatencyParts.NONE
                                 .addMicros(LatencyPart.NETWORK_TRANSIT, index)
                                 .addMicros(LatencyPart.UNEXPLAINED, version / 2)),

@@ -12,10 +12,12 @@ import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
@@ -168,7 +170,14 @@ class ClockFaultTest {
         for (LookupTarget target : List.of(service.address(), host.getIdentity().key())) {
             RecordHeader header =
                     ((OperationResult.Found) reader.lookup(target)).record().getHeader();
-            assertThat(List.of(header.version(), header.publishTimeMillis()))
+            Rank rank = header.rank();
+            long versionMillis = rank.hasTerm()
+                    ? Math.round(1000.0 * (double) rank.sequence() / (double) TermRules.computeClockSequence(1000))
+                    : rank.sequence();
+            assertThat(List.of(
+                            versionMillis,
+                            header.publishTimeMillis(),
+                            rank.hasTerm() ? rank.termNumber() : versionMillis))
                     .allSatisfy(millis -> assertThat(millis).isBetween(startMillis, network.getTimeMillis()));
         }
     }

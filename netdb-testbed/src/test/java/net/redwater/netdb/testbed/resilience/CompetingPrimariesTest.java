@@ -10,7 +10,6 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Three primaries start together just after two witnesses have crashed, so that each store waits for its fan-out's timeout. */
@@ -23,13 +22,6 @@ class CompetingPrimariesTest {
     }
 
     @Test
-    void primariesOfAPrivateServiceRarelyFail() {
-        assertThat(countFailedPublishes(true)).as("failed publishes").isLessThan(ROUND_COUNT / 3);
-    }
-
-    /** Its versions are ahead of the clock, so that the hosts can still choose the same one. */
-    @Test
-    @KnownIssue(bug = "62", failure = "failed publishes")
     void primariesOfAPrivateServiceSaveEveryPublish() {
         assertThat(countFailedPublishes(true)).as("failed publishes").isZero();
     }

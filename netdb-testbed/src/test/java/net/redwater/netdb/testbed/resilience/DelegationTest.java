@@ -7,14 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.node.Interceptors;
-import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -36,10 +37,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A service's owner keeps the master key offline, and replaces a stolen delegated key. */
 class DelegationTest {
     private static final long DAY_MILLIS = 86_400_000;
+    /** By how much a fence outlasts the retention of a record without a term. */
+    private static final long FENCE_EXCESS_MILLIS = 720_000;
+
     private static final OperationResult SUPERSEDED =
             new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
 
     private Channel thiefChannel;
+    private Environment thiefEnvironment;
     private final SimulatedNetwork network = SimulatedNetwork.builder()
             .customizer(new NodeCustomizer() {
                 @Override
@@ -49,6 +54,7 @@ class DelegationTest {
                         public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
                             if (routerIndex == 21) {
                                 thiefChannel = directChannel;
+                                thiefEnvironment = environment;
                             }
                             return pool;
                         }
@@ -65,11 +71,11 @@ class DelegationTest {
     @Test
     void newerDelegationSupersedesTheHighestVersionOfAStolenOne() {
         ServiceIdentity stolen = delegate(DAY_MILLIS);
-        // The thief raises its version as any publisher does that is shown a higher one.
-        storeOnAllReplicas(stolen, stolen.delegation().getMaxVersion() - 1);
+        // The thief raises its term as any publisher does that is shown a higher one.
+        storeOnAllReplicas(stolen, Rank.MAX_TERM_NUMBER - 1);
         ServiceRecord hostileRecord = network.createRecord();
-        assertThat(assertSaved(thief, stolen, hostileRecord).getHeader().version())
-                .isEqualTo(stolen.delegation().getMaxVersion());
+        assertThat(assertSaved(thief, stolen, hostileRecord).getHeader().rank().termNumber())
+                .isEqualTo(Rank.MAX_TERM_NUMBER);
         assertFound(reader, master, hostileRecord);
         assertThat(network.getRouter(23).publish(stolen, record))
                 .isEqualTo(new OperationResult.Rejected(RejectionReason.VERSIONS_EXHAUSTED));
@@ -198,10 +204,7 @@ class DelegationTest {
         network.advanceTime(600_000);
         assertThat(reader.lookup(master.address())).isEqualTo(new OperationResult.NotFound(true));
         network.advanceTime(500_000);
-        assertThat(assertSaved(network.getRouter(23), master, record)
-                        .getHeader()
-                        .version())
-                .isLessThan(network.getTimeMillis() + 60_000);
+        assertSaved(network.getRouter(23), master, record);
         assertFound(reader, master, record);
 
         replica.start();
@@ -221,62 +224,44 @@ class DelegationTest {
                                 ? network.awaitResult(host.getPublisher(master)::withdraw)
                                 : host.publish(delegate(DAY_MILLIS), network.createRecord()))
                 .isInstanceOf(OperationResult.Saved.class);
-        assertResumesDespiteReturningReplicas(
-                master, returningCount, version -> !Delegation.isDelegatedVersion(version));
+        assertResumesDespiteReturningReplicas(returningCount, () -> assertSaved(network.getRouter(23), master, record));
     }
 
     @ParameterizedTest(name = "returning replicas: {0}")
     @ValueSource(ints = {1, 3})
     void obsoleteVersionOfReturningReplicasNeitherHidesNorReplacesItsOwnDelegationsRecord(int returningCount) {
         ServiceIdentity key = delegate(365 * DAY_MILLIS);
-        long expiredVersion = publishAheadOfTheClock(key);
+        publishAheadOfTheClock(key);
 
-        assertResumesDespiteReturningReplicas(key, returningCount, version -> version < expiredVersion);
+        assertResumesDespiteReturningReplicas(returningCount, () -> storeLowerTerm(key));
     }
 
     @Test
     void readerOfAnExpiredVersionFindsTheLowerOneThatResumesTheService() {
         ServiceIdentity key = delegate(365 * DAY_MILLIS);
-        long expiredVersion = publishAheadOfTheClock(key);
+        Rank expiredRank = publishAheadOfTheClock(key);
         network.advanceTime(600_000);
         assertThat(reader.lookup(master.address())).isInstanceOf(OperationResult.Found.class);
+        network.advanceTime(700_000);
+        assertThat(reader.lookup(master.address())).isInstanceOf(OperationResult.NotFound.class);
         network.advanceTime(300_000);
 
-        assertThat(assertSaved(network.getRouter(23), key, record).getHeader().version())
-                .isLessThan(expiredVersion);
+        assertThat(storeLowerTerm(key).getHeader().rank()).isLessThan(expiredRank);
         assertFound(reader, master, record);
     }
 
-    /** The reader cannot tell this record from one that its expired version has superseded. */
-    @Test
-    void readerDoesNotDenyALiveRecordBelowAnExpiredVersion() {
-        ServiceIdentity key = delegate(365 * DAY_MILLIS);
-        publishAheadOfTheClock(key);
-        network.advanceTime(600_000);
-        assertThat(reader.lookup(master.address())).isInstanceOf(OperationResult.Found.class);
-        long publishTimeMillis = network.getTimeMillis();
-        network.advanceTime(300_000);
-
-        storeOnAllReplicas(key, key.delegation().getMinVersion(), publishTimeMillis, new byte[] {1});
-        assertThat(reader.lookup(master.address()))
-                .isEqualTo(new OperationResult.Unavailable(
-                        "the replicas hold an older version than this client has seen"));
+    /** Returns the saved rank. */
+    private Rank publishAheadOfTheClock(ServiceIdentity key) {
+        storeOnAllReplicas(key, network.getTimeMillis() + DAY_MILLIS);
+        return assertSaved(host, key, network.createRecord()).getHeader().rank();
     }
 
-    /** Returns the saved version. */
-    private long publishAheadOfTheClock(ServiceIdentity key) {
-        storeOnAllReplicas(key, key.delegation().getMinVersion() + 1000);
-        return assertSaved(host, key, network.createRecord()).getHeader().version();
-    }
-
-    private void assertResumesDespiteReturningReplicas(
-            ServiceIdentity key, int returningCount, LongPredicate isExpectedVersion) {
+    private void assertResumesDespiteReturningReplicas(int returningCount, Supplier<SignedRecord> resumption) {
         List<SimulatedRouter> replicas = network.getClosestReplicas(master.address());
         List<SimulatedRouter> returning = replicas.subList(0, returningCount);
         returning.forEach(SimulatedRouter::crash);
-        network.advanceTime(1_100_000);
-        SignedRecord saved = assertSaved(network.getRouter(23), key, record);
-        assertThat(saved.getHeader().version()).matches(isExpectedVersion::test);
+        network.advanceTime(1_100_000 + FENCE_EXCESS_MILLIS);
+        SignedRecord saved = resumption.get();
 
         returning.forEach(SimulatedRouter::start);
         network.advanceTime(180_000);
@@ -299,14 +284,28 @@ class DelegationTest {
         return master.delegate(network.getCrypto(), now, now.plusMillis(validityMillis));
     }
 
-    private void storeOnAllReplicas(ServiceIdentity key, long version) {
-        storeOnAllReplicas(key, version, network.getTimeMillis(), new byte[0]);
+    private void storeOnAllReplicas(ServiceIdentity key, long termNumber) {
+        storeOnAllReplicas(
+                key,
+                new Rank(key.delegation().getGeneration(), termNumber, 0, 1),
+                network.getTimeMillis(),
+                new byte[0]);
     }
 
-    private void storeOnAllReplicas(ServiceIdentity key, long version, long publishTimeMillis, byte[] body) {
+    /** Stores what a host signs whose claim meets neither the earlier fence nor the retirement. */
+    private SignedRecord storeLowerTerm(ServiceIdentity key) {
+        long nowMillis = network.getTimeMillis();
+        return storeOnAllReplicas(
+                key,
+                new Rank(key.delegation().getGeneration(), nowMillis, 0, 1),
+                nowMillis,
+                BodyCodec.encode(thiefEnvironment, key, record));
+    }
+
+    private SignedRecord storeOnAllReplicas(ServiceIdentity key, Rank rank, long publishTimeMillis, byte[] body) {
         NetworkDefinition definition = network.getDefinition();
-        SignedRecord signed =
-                SignedRecord.sign(network.getCrypto(), definition.parameters(), key, version, publishTimeMillis, body);
+        SignedRecord signed = SignedRecord.sign(
+                network.getCrypto(), definition.parameters(), key, rank, false, publishTimeMillis, 0, body);
         for (RoutingKey routingKey : definition.getRoutingKeys(network.getCrypto(), signed)) {
             List<Request.Target> targets = Request.Target.createAll(
                     FloodfillTable.of(definition.founders())
@@ -318,5 +317,6 @@ class DelegationTest {
                     response -> {});
         }
         network.advanceTime(3000);
+        return signed;
     }
 }

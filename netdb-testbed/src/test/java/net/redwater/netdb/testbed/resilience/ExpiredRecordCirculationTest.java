@@ -28,7 +28,7 @@ class ExpiredRecordCirculationTest {
     @Test
     void copyKeepsTheRestOfItsRetentionAcrossARestart() {
         SimulatedNetwork network = startNetworkWithRecord();
-        long retentionMillis = network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE);
+        long retentionMillis = network.getDefinition().parameters().getFenceRetentionMillis();
         SimulatedRouter lastHolder = network.getRouter(0);
         SimulatedRouter copier = network.getRouter(1);
         network.advanceTime(retentionMillis / 2);
@@ -49,7 +49,7 @@ class ExpiredRecordCirculationTest {
     private static void assertRecordDeleted(int restartingCount) {
         SimulatedNetwork network = startNetworkWithRecord();
         List<SimulatedRouter> floodfills = network.getRouters().subList(0, FLOODFILL_COUNT);
-        long retentionMillis = network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE);
+        long retentionMillis = network.getDefinition().parameters().getFenceRetentionMillis();
 
         for (int step = 0; step < RETENTION_COUNT * retentionMillis / STEP_MILLIS; step++) {
             network.advanceTime(STEP_MILLIS);

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.hosting.PublicationListener;
-import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -96,22 +95,11 @@ class PublisherRecoveryTest {
     }
 
     @Test
-    void twoHostsSharingAKeyConvergeAfterSigningTheSameVersion() {
+    void twoHostsSharingAKeyConvergeAfterClaimingAtOnce() {
         List<OperationResult> results = new ArrayList<>();
-        List<Long> versions = new ArrayList<>();
-        publisher
-                .getPublisher(service)
-                .publish(
-                        network.createRecord(),
-                        new PublishObserver(
-                                signed -> versions.add(signed.getHeader().version()), results::add));
-        secondPublisher
-                .getPublisher(service)
-                .publish(
-                        network.createRecord(),
-                        new PublishObserver(
-                                signed -> versions.add(signed.getHeader().version()), results::add));
-        assertThat(versions.get(1)).isEqualTo(versions.get(0));
+
+        publisher.getPublisher(service).publish(network.createRecord(), results::add);
+        secondPublisher.getPublisher(service).publish(network.createRecord(), results::add);
 
         network.advanceTime(OPERATION_TIMEOUT_MILLIS);
 
@@ -189,17 +177,16 @@ class PublisherRecoveryTest {
         host.setClockOffsetMillis(reader.getNode().getClock().getSystemTimeMillis() - network.getTimeMillis());
         host.start();
         ServiceRecord body = network.createRecord();
-        List<Long> firstVersions = new ArrayList<>();
-        OperationResult result = network.awaitResult(callback -> host.getPublisher(service)
-                .publish(
-                        body,
-                        new PublishObserver(
-                                signed -> firstVersions.add(signed.getHeader().version()), callback)));
+        long liveVersion = ((OperationResult.Found) reader.lookup(service.address()))
+                .record()
+                .getHeader()
+                .version();
+        OperationResult result = host.publish(service, body);
         assertThat(result)
                 .isInstanceOfSatisfying(
                         OperationResult.Saved.class,
                         saved ->
-                                assertThat(saved.record().getHeader().version()).isGreaterThan(firstVersions.get(0)));
+                                assertThat(saved.record().getHeader().version()).isGreaterThan(liveVersion));
         assertFound(reader, service, body);
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.AuthorizedAddress;
@@ -30,7 +31,7 @@ class ReaderRestrictionTest {
     private static final long LIFETIME_MILLIS = 660_000;
     private static final OperationResult WIDENED = new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
 
-    /** Makes the floodfills ignore lookups, while stores succeed. */
+    /** Makes the floodfills ignore lookups and claims, while stores succeed. */
     private boolean droppingLookups;
 
     private boolean droppingStores;
@@ -43,8 +44,11 @@ class ReaderRestrictionTest {
                         @Override
                         public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
                             return request -> {
-                                if (!(type == RequestType.LOOKUP && droppingLookups)
-                                        && !(type == RequestType.STORE && droppingStores)) {
+                                boolean isRead = type == RequestType.LOOKUP
+                                        || (type == RequestType.STORE
+                                                && StoreQuery.decode(request.getPayload())
+                                                        .isClaim());
+                                if (!(isRead ? droppingLookups : type == RequestType.STORE && droppingStores)) {
                                     handler.handleRequest(request);
                                 }
                             };
@@ -196,14 +200,16 @@ class ReaderRestrictionTest {
 
     @Test
     void hostWhoseLookupsFailRenewsItsRecordUnlessTheReadersHaveChanged() {
-        // Its versions advance once in 5 minutes, so the clock does not separate the hosts' versions.
+
         Instant now = Instant.ofEpochMilli(network.getTimeMillis());
         ServiceIdentity key = master.delegate(network.getCrypto(), now, now.plusSeconds(3650 * 86_400L));
         assertPublished(secondHost, key, restrictTo(0, 1), ReaderPolicy.KEEP_RESTRICTION);
         droppingLookups = true;
         network.advanceTime(LIFETIME_MILLIS / 2);
         assertPublished(secondHost, key, restrictTo(0, 1), ReaderPolicy.KEEP_RESTRICTION);
+        droppingLookups = false;
         assertPublished(firstHost, key, restrictTo(0), ReaderPolicy.WIDEN);
+        droppingLookups = true;
         network.advanceTime(LIFETIME_MILLIS / 2);
 
         assertThat(publish(secondHost, key, restrictTo(0, 1))).isEqualTo(WIDENED);

@@ -69,8 +69,10 @@ class RelayFaultsTest {
                 .isInstanceOf(OperationResult.Found.class);
     }
 
-    /** Crashes the last relay of each of the publisher's tunnels as soon as it is built, until {@code crashCount} are down. */
+    /** Updates a record, and crashes the last relay of each of the publisher's new tunnels as soon as it is built, until {@code crashCount} are down. */
     private OperationResult publishWhileLastRelaysCrash(int crashCount) {
+        assertThat(origin.publish(service, network.createRecord())).isInstanceOf(OperationResult.Saved.class);
+        network.runUntil(() -> listRelays(2).isEmpty(), 600_000);
         List<OperationResult> results = new ArrayList<>();
         Set<SimulatedRouter> crashedRelays = new HashSet<>();
         origin.getPublisher(service).publish(network.createRecord(), results::add);

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -127,8 +128,10 @@ class RetirementTest {
                 network.getCrypto(),
                 network.getDefinition().parameters(),
                 stolenKey,
-                stolenKey.delegation().getMaxVersion(),
+                new Rank(stolenKey.delegation().getGeneration(), Rank.MAX_TERM_NUMBER, 0, 1),
+                false,
                 network.getTimeMillis(),
+                0,
                 BodyCodec.encode(environments.get(0), stolenKey, network.createRecord()));
 
         network.getClosestReplicas(service.address())

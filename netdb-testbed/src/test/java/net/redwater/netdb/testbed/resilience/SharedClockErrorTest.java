@@ -386,7 +386,7 @@ class SharedClockErrorTest {
     @Test
     void copiesOfAnExpiredRecordDoNotProlongItsRetention() {
         stepClocks(floodfills, HOUR_MILLIS);
-        network.advanceTime(10 * MINUTE_MILLIS);
+        network.advanceTime(network.getDefinition().parameters().getFenceRetentionMillis() - 3 * MINUTE_MILLIS);
         SimulatedRouter replica = floodfills.get(0);
         replica.crash();
         replica.eraseDisk();

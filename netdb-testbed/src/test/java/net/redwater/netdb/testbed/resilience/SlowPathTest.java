@@ -27,7 +27,6 @@ class SlowPathTest {
     private static final int FLOODFILL_COUNT = 50;
 
     private static final int RELAY_COUNT = 20;
-    private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
     /** One interval of the survey and a few round trips, in which the router measures the delay. */
     private static final long ADAPTATION_MILLIS = 40_000;
@@ -182,12 +181,16 @@ class SlowPathTest {
         publishWithoutTunnels();
     }
 
-    /** A service keeps tunnels only once it has published on a slow path. Until then a build and a store take two round trips. */
+    /** A service keeps tunnels only once it has published on a slow path. A build, a claim and a store take a round trip each, and a retry continues after those that have ended. */
     private void publishWithoutTunnels() {
-        if (2 * uplinkDelayMillis >= CALL_TIMEOUT_MILLIS) {
-            assertThat(publishRecord().toString()).startsWith("Unavailable").contains("latency");
+        OperationResult result = publishRecord();
+        long roundTripMillis = uplinkDelayMillis + 7 * otherDelayMillis;
+        long callCount = 3 * roundTripMillis < 9000 ? 1 : 2 * roundTripMillis < 9000 ? 2 : 3;
+        for (int count = 1; count < callCount && !(result instanceof OperationResult.Saved); count++) {
+            assertThat(result.toString()).startsWith("Unavailable").contains("latency");
+            result = publishRecord();
         }
-        assertThat(publishRecord()).isInstanceOf(OperationResult.Saved.class);
+        assertThat(result).isInstanceOf(OperationResult.Saved.class);
     }
 
     private OperationResult publishRecord() {

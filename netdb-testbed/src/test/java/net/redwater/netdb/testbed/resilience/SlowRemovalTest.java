@@ -12,7 +12,6 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,7 +44,6 @@ class SlowRemovalTest {
     }
 
     @Test
-    @KnownIssue(bug = "323", failure = "result of the removal")
     void removalIsSavedIfOnlyOneRoundTripFits() {
         assertRemovalIsSavedWhereAnUpdateIs(5000);
     }

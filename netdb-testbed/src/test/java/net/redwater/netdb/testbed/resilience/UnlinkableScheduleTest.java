@@ -54,6 +54,21 @@ class UnlinkableScheduleTest {
     }
 
     @Test
+    void renewalAfterARestartContinuesTheTerm() {
+        List<RecordHeader> headers = hostServices();
+
+        restartHost(5000);
+        advanceToAge(headers, MAX_INTERVAL_MILLIS);
+
+        assertVersionsReplaced(headers);
+        assertThat(lookUpServices())
+                .map(header -> header.rank().getTerm())
+                .doesNotHaveDuplicates()
+                .isEqualTo(
+                        headers.stream().map(header -> header.rank().getTerm()).toList());
+    }
+
+    @Test
     void repeatedRestartsPostponeNoRenewal() {
         List<RecordHeader> headers = hostServices();
         for (int restartCount = 0; restartCount < 20; restartCount++) {

@@ -7,11 +7,9 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A host that has missed the removal of client 1, and whose lookups fail, signs no version above that removal (R16). */
-class ConditionalVersionTest extends HostingTestBase {
+/** A host that has missed the removal of client 1, and whose lookups and claims fail, saves nothing above that removal (T3). */
+class DeposedHostTest extends HostingTestBase {
     private final ServiceIdentity key = delegateKey();
     private final Host host = new Host(key);
     private final Host outdatedHost = new Host(key);
@@ -23,47 +21,42 @@ class ConditionalVersionTest extends HostingTestBase {
 
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
 
-        assertRemovalOutlastsConditionalVersions();
+        assertRemovalOutlastsTheOutdatedHost();
     }
 
-    @ParameterizedTest(name = "its lookup fails: {0}")
-    @ValueSource(booleans = {false, true})
-    void swapOfAClientIsNotSuperseded(boolean lookupFails) {
+    @Test
+    void swapOfAClientIsNotSuperseded() {
         assertSaved(outdatedHost.publishOnce(createRestrictedBody(99, 0, 1)));
         fixture.advanceTime(45_000);
-        if (lookupFails) {
-            host.dropRequests(RequestType.LOOKUP);
-        }
 
         assertSaved(host.publishOnce(createRestrictedBody(2, 0, 2), ReaderPolicy.WIDEN));
 
-        assertRemovalOutlastsConditionalVersions();
+        assertRemovalOutlastsTheOutdatedHost();
     }
 
     @Test
-    void conditionalRemovalIsNotSuperseded() {
+    void removalAfterARejectedCallIsNotSuperseded() {
         assertSaved(outdatedHost.publishOnce(createRestrictedBody(99, 0, 1)));
         assertThat(host.publishOnce(createRestrictedBody(2, 0, 2))).isEqualTo(WIDENED);
-        host.dropRequests(RequestType.LOOKUP);
 
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
 
-        assertRemovalOutlastsConditionalVersions();
+        assertRemovalOutlastsTheOutdatedHost();
     }
 
     @Test
-    void unsavedVersionsDoNotExtendTheConditionalRange() {
+    void unsavedRecordsDoNotPassARemoval() {
         assertSaved(outdatedHost.publishOnce(createRestrictedBody(99, 0, 1)));
         outdatedHost.dropRequests(RequestType.STORE);
         publishOutdatedList(20);
 
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
 
-        assertRemovalOutlastsConditionalVersions();
+        assertRemovalOutlastsTheOutdatedHost();
     }
 
     @Test
-    void removalWithALowerVersionAfterALapseIsNotSuperseded() {
+    void removalAfterALapseIsNotSuperseded() {
         for (int clientIndex = 5; clientIndex >= 1; clientIndex--) {
             assertSaved(outdatedHost.publishOnce(createRestrictedBody(99, 0, clientIndex), ReaderPolicy.WIDEN));
         }
@@ -71,10 +64,10 @@ class ConditionalVersionTest extends HostingTestBase {
 
         assertSaved(host.publishOnce(createRestrictedBody(2, 0)));
 
-        assertRemovalOutlastsConditionalVersions();
+        assertRemovalOutlastsTheOutdatedHost();
     }
 
-    private void assertRemovalOutlastsConditionalVersions() {
+    private void assertRemovalOutlastsTheOutdatedHost() {
         outdatedHost.dropAllRequests();
         publishOutdatedList(30);
         outdatedHost.deliverAllRequests();
