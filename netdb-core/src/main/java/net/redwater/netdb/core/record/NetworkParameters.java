@@ -176,6 +176,17 @@ public final class NetworkParameters {
                 .reduce(getRetentionMillis(type), Math::min);
     }
 
+    /** Returns the greatest {@link #getRetentionMillis} of the last {@code durationMillis}, so that no change ends a wait for a lease early (R15). */
+    public long getLongestRetentionMillis(RecordType type, long durationMillis) {
+        long nowMillis = wallClock.getAsLong();
+        // The retention falls only after a change, so it is greatest at such a time or at an end of the interval.
+        return changes.get().stream()
+                .mapToLong(
+                        change -> Math.max(nowMillis - durationMillis, Math.min(nowMillis, change.effectiveAtMillis())))
+                .map(timeMillis -> withChanges(changes, () -> timeMillis).getRetentionMillis(type))
+                .reduce(getRetentionMillis(type), Math::max);
+    }
+
     /**
      * Returns whether {@code header} is older than the network's lifetime. It can still be unexpired if it was signed under a longer
      * one, but no reader accepts it then, because a version that has superseded it may have been forgotten (R2).

@@ -39,7 +39,11 @@ public final class MajorityLease {
 
     /** Returns the silence after which a minority answers no lookup. It stops renewing within a removal delay, and answers for a read lag after the expiry. */
     public static long getLossTimeoutMillis(NetworkParameters parameters) {
-        return SlotSchedule.REMOVAL_DELAY_MILLIS + getDurationMillis(parameters) + SlotSchedule.MAX_READ_LAG_MILLIS;
+        long marginMillis = SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
+        // A shortened lifetime can end a minority's lease at once, and the whole timeout must follow that.
+        return marginMillis
+                + parameters.getLongestRetentionMillis(
+                        RecordType.SERVICE, marginMillis + getDurationMillis(parameters));
     }
 
     /** Returns for how long no save has counted a minority at the end of the loss timeout. A slot allows for the last save's duration. */
