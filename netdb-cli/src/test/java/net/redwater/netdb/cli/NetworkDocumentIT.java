@@ -40,13 +40,12 @@ final class NetworkDocumentIT {
 
     @Test
     void noCallFailsWhileADocumentChangesRotationAndLifetimes() throws Exception {
-        try (MixedNetwork network = new MixedNetwork(directory.resolve("network"), 4, 2)) {
-            Node host = network.relays.get(0);
-            Node absent = network.relays.get(1);
+        try (MixedNetwork network = new MixedNetwork(directory.resolve("network"), 4, 4)) {
+            Node absent = network.relays.get(0);
+            Node host = network.relays.get(3);
             OperatorFiles operators = OperatorFiles.create(directory.resolve("operators"));
             startWithShortLifetimes(network);
-            adoptKeys(network, operators);
-            absent.stopProcess();
+            adoptKeys(network, operators, absent);
 
             Instant effectiveTime = submitChange(host, operators);
             runCalls(host, network.floodfills, effectiveTime.plusSeconds(5));
@@ -87,13 +86,18 @@ final class NetworkDocumentIT {
         }
     }
 
-    private void adoptKeys(MixedNetwork network, OperatorFiles operators) throws Exception {
+    /** Restarts the routers one at a time, but only stops {@code absent}. */
+    private void adoptKeys(MixedNetwork network, OperatorFiles operators, Node absent) throws Exception {
         Path file = directory.resolve("operated.toml");
         runCommand(operators.appendKeys("export-network", "--data-dir", network.relays.get(0).directory, "--out", file))
                 .assertExitCode(0);
         for (Node node : network.getNodes()) {
             runCommand("init", "--data-dir", node.directory, "--network", file).assertExitCode(0);
-            node.restartAs(THIS_RELEASE);
+            if (node.equals(absent)) {
+                node.stopProcess();
+            } else {
+                node.restartAs(THIS_RELEASE);
+            }
         }
     }
 

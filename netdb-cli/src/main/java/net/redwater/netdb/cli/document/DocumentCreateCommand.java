@@ -102,7 +102,7 @@ final class DocumentCreateCommand implements Callable<Integer> {
         output.printResult(
                 report.toJson(),
                 report.formatText() + "\nOn each operator's machine, run:\n  netdb document sign " + file
-                        + " --key KEY_FILE");
+                        + " --key KEY_FILE --network NETWORK_FILE");
         return ExitCodes.SUCCESS;
     }
 

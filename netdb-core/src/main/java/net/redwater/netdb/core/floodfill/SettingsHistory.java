@@ -10,11 +10,13 @@ import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.Operators;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
+import net.redwater.netdb.core.wire.Checksums;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /** What a floodfill remembers of earlier network files, until the records that were saved under them have expired. */
@@ -33,6 +35,10 @@ final class SettingsHistory {
     private long maxServiceLifetimeMillis;
 
     private long maxRouterLifetimeMillis;
+
+    /** Whether the network file has replaced its operator keys, which drops the changes that those have signed. */
+    private boolean operatorsReplaced;
+
     private boolean routingChanged;
     private boolean migrationPending;
 
@@ -55,7 +61,7 @@ final class SettingsHistory {
 
     /** Takes a stored record as evidence of the earlier settings, if those are not stored themselves. */
     void inspectRecord(RoutingKey storedKey, SignedRecord record) {
-        if (storedRow.length == 0) {
+        if (storedRow.length == 0 || operatorsReplaced) {
             raiseLifetime(record.getHeader().type(), record.getHeader().getLifetimeMillis());
             if (!getRoutingKeys(record).contains(storedKey)) {
                 recordRoutingChange();
@@ -160,6 +166,7 @@ final class SettingsHistory {
                 .writeLong(getMaxLifetimeMillis(RecordType.ROUTER))
                 .writeBoolean(routingChanged)
                 .writeBoolean(migrationPending)
+                .writeInt(computeOperatorChecksum())
                 .toByteArray();
         if (!Arrays.equals(row, storedRow)) {
             storedRow = row;
@@ -175,7 +182,9 @@ final class SettingsHistory {
             raiseLifetime(RecordType.ROUTER, reader.readLong());
             routingChanged = reader.readBoolean();
             migrationPending = reader.readBoolean();
-            if (!settings.hasSameRoutingKeys(storedSettings)) {
+            int operatorChecksum = reader.getRemaining() == 0 ? 0 : reader.readInt();
+            operatorsReplaced = operatorChecksum != 0 && operatorChecksum != computeOperatorChecksum();
+            if (operatorsReplaced || !settings.hasSameRoutingKeys(storedSettings)) {
                 recordRoutingChange();
             }
             storedRow = row;
@@ -183,5 +192,13 @@ final class SettingsHistory {
             resetLifetimes();
             recordRoutingChange();
         }
+    }
+
+    /** Returns 0 for a network without operator keys. */
+    private int computeOperatorChecksum() {
+        Operators operators = network.operators();
+        return operators == null
+                ? 0
+                : Checksums.computeCrc32c(operators.write(new ByteWriter()).toByteArray()) | 1;
     }
 }

@@ -48,12 +48,12 @@ enum SeedFile {
     byte[] parseSeed(String sourceName, String text) {
         Matcher line = SYNTAX.matcher(text);
         if (!line.matches()) {
-            throw new ConfigurationException(sourceName + ": not a " + getKind()
+            throw new ConfigurationException(sourceName + ": not " + describeKind(getKind())
                     + " key: expected one line that starts with netdb-" + getKind() + "-key");
         }
         if (!line.group(1).equals(getKind())) {
-            throw new ConfigurationException(
-                    sourceName + ": expected a " + getKind() + " key, got a " + line.group(1) + " key");
+            throw new ConfigurationException(sourceName + ": expected " + describeKind(getKind()) + " key, got "
+                    + describeKind(line.group(1)) + " key");
         }
         List<String> versions =
                 this == SERVICE ? List.of(SEED_VERSION, DELEGATED_VERSION, PRIVATE_VERSION) : List.of(SEED_VERSION);
@@ -77,6 +77,10 @@ enum SeedFile {
             return PRIVATE_VERSION;
         }
         return key.length == Identity.SEED_BYTES ? SEED_VERSION : DELEGATED_VERSION;
+    }
+
+    private static String describeKind(String kind) {
+        return (kind.equals(OPERATOR.getKind()) ? "an " : "a ") + kind;
     }
 
     private String getKind() {

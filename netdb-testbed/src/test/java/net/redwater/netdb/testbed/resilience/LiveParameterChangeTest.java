@@ -12,6 +12,7 @@ import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.document.SubmissionResult;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,21 @@ class LiveParameterChangeTest {
         assertThat(OperatedNetwork.getTableSize(network.getRelay(0))).isEqualTo(FLOODFILL_COUNT - 1);
         network.startRouter(reader);
         assertCallsSucceed();
+    }
+
+    @Test
+    void recordsSurviveARestartWithOtherOperatorKeysThatDropsTheChange() {
+        network.submitDocument(network.getRelay(0), signChange(OperatedNetwork.LIFETIME_MILLIS));
+        simulation.advanceTime(NOTICE_MILLIS + PERIOD_MILLIS);
+        runCalls(45_000, network.getRelay(0), List.of());
+        NetworkDefinition replaced = network.file.withOperators(network.createOperators());
+
+        network.getRouters().forEach(router -> router.start(replaced));
+        simulation.runUntilHealthy();
+        simulation.advanceTime(5000);
+
+        services.forEach(service -> checkLookup(network.getRelay(1), service));
+        assertThat(failures).isEmpty();
     }
 
     private SignedDocument signChange(long lifetimeMillis) {
