@@ -35,7 +35,22 @@ Wrong guesses:
 - Adding the due changes to the poll's settings checksum was the smallest change. A router whose clock is years behind would then fail every poll, and never learn the time.
 - The model's first run gave wrong reads: after a second document had dropped a change too late, a router with an erased disk saw no difference, and did not refuse. The model had let it read without replicas. Those remember the
   dropped change and refuse, so the model now requires them. If most floodfills lose their disks in that interval, they have lost the records too.
-- A longer lifetime would have revived an expired majority lease. The lease takes the shortest retention since its renewal.
+- A longer lifetime would have revived an expired majority lease. The lease takes the shortest retention since its renewal. A shorter one ended the lease and the majority's wait at the same instant, so that wait takes the longest recent retention.
+- A network file with other operator keys drops the signed changes, and with them the epoch numbers, although none of its values differs. That now starts a migration.
+
+## Measured
+
+One run each. No call failed and no answer was wrong.
+
+| Run | Changes | Lookups | Publishes |
+|---|---|---|---|
+| `scenarios/parameter-change.toml`: 80 floodfills, with restarts, erased disks and joins | Two, of rotation and lifetimes | 126,036 | 13,725 |
+| The same with 600 floodfills, of which 5% drop directory requests; one change, submitted 8 s before its deadline | One | 34,637 | 3,816 |
+| `NetworkDocumentIT`: 8 processes that have adopted the keys one by one, of which one misses the transition | One | 551 | 567 |
+
+The IT first failed before its document was due, and the relay that it stops was wrongly blamed. With lifetimes of 25 s, the majority lease turned read-only before a floodfill's first renewal. The lease now lasts at least 80 s.
+
+`netdb document create` and `sign` take 0.55 to 0.76 s with a file without documents, and 1.0 to 1.4 s with the longest chain, 100 key changes in 811 KB (three runs each, on shared cores).
 
 ## Ordering documents
 

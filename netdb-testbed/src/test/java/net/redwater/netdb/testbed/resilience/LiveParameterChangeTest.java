@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A document changes the rotation and the lifetimes of a running network (R19). With 40 floodfills, most records get other replicas. */
+/** A document changes the rotation and the lifetimes of a running network (R19). With 24 floodfills, most records get other replicas. */
 class LiveParameterChangeTest {
-    private static final int FLOODFILL_COUNT = 40;
+    private static final int FLOODFILL_COUNT = 24;
     private static final long NOTICE_MILLIS = 460_000;
     private static final long PERIOD_MILLIS = 400_000;
 
@@ -38,7 +38,7 @@ class LiveParameterChangeTest {
     @ParameterizedTest
     @ValueSource(longs = {90_000, 360_000})
     void noCallFailsAndAbsentRoutersCatchUp(long lifetimeMillis) {
-        List<SimulatedRouter> absent = List.of(simulation.getRouter(39), network.getRelay(2));
+        List<SimulatedRouter> absent = List.of(simulation.getRouter(FLOODFILL_COUNT - 1), network.getRelay(2));
         absent.forEach(SimulatedRouter::crash);
         network.submitDocument(network.getRelay(0), signChange(lifetimeMillis));
 
@@ -73,7 +73,7 @@ class LiveParameterChangeTest {
 
     @Test
     void splitThatHidesTheDocumentFromOneSideGivesNoWrongAnswer() {
-        List<SimulatedRouter> side = new ArrayList<>(network.getRouters().subList(0, 20));
+        List<SimulatedRouter> side = new ArrayList<>(network.getRouters().subList(0, FLOODFILL_COUNT / 2));
         side.addAll(network.getRouters().subList(FLOODFILL_COUNT, FLOODFILL_COUNT + 6));
         SignedDocument document = signChange(OperatedNetwork.LIFETIME_MILLIS);
         simulation.partitionRouters(side);
@@ -93,7 +93,7 @@ class LiveParameterChangeTest {
     @Test
     void routersWithoutTheOperatorKeysWorkUntilTheChangeIsDueAndThenSayWhy() {
         SimulatedRouter reader = network.getRelay(1);
-        List.of(reader, simulation.getRouter(39)).forEach(SimulatedRouter::start);
+        List.of(reader, simulation.getRouter(FLOODFILL_COUNT - 1)).forEach(SimulatedRouter::start);
         simulation.runUntilHealthy();
         network.submitDocument(network.getRelay(0), signChange(OperatedNetwork.LIFETIME_MILLIS));
         runCalls(120_000, network.getRelay(0), List.of(reader));

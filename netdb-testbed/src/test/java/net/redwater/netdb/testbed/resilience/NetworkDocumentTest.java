@@ -16,6 +16,7 @@ import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.document.SubmissionResult;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.routing.Contact;
@@ -236,6 +237,21 @@ class NetworkDocumentTest {
         network.simulation.advanceTime(70_000);
         assertSaved(network.getRelay(1), service, record);
         assertFound(network.getRelay(2), service, record);
+    }
+
+    @Test
+    void floodfillsWithAShortLifetimeAcceptStoresThroughoutTheirFirstMinute() {
+        SimulatedNetwork network = SimulatedNetwork.builder()
+                .floodfillCount(4)
+                .relayCount(4)
+                .parameters(new NetworkParameters(1, 0, 25_000, 25_000, 2000, false))
+                .start();
+
+        for (int second = 0; second < 60; second++) {
+            network.advanceTime(1000);
+            assertThat(network.getRouters().subList(0, 4))
+                    .allMatch(router -> router.getNode().getStatus().isHealthy());
+        }
     }
 
     @Test

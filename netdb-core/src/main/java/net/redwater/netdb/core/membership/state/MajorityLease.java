@@ -16,12 +16,16 @@ public final class MajorityLease {
         EXPIRED;
 
         public static State fromAge(NetworkParameters parameters, long ageMillis) {
-            long durationMillis = parameters.getShortestRetentionMillis(RecordType.SERVICE, ageMillis);
+            long durationMillis =
+                    Math.max(MIN_DURATION_MILLIS, parameters.getShortestRetentionMillis(RecordType.SERVICE, ageMillis));
             return ageMillis > durationMillis ? EXPIRED : 2 * ageMillis > durationMillis ? READ_ONLY : HELD;
         }
     }
 
     private static final int SAVES_PER_LEASE = 8;
+
+    /** A floodfill first renews the lease a write lag after its start, and must not be read-only by then. */
+    private static final long MIN_DURATION_MILLIS = 2 * (SlotSchedule.MAX_WRITE_LAG_MILLIS + SlotSchedule.SLOT_MILLIS);
 
     /** The value of {@code renewalMonotonicMillis} while only {@code savedWallMillis} dates the contact, which an earlier process had. */
     private static final long INHERITED = Long.MIN_VALUE;
@@ -42,8 +46,10 @@ public final class MajorityLease {
         long marginMillis = SlotSchedule.REMOVAL_DELAY_MILLIS + SlotSchedule.MAX_READ_LAG_MILLIS;
         // A shortened lifetime can end a minority's lease at once, and the whole timeout must follow that.
         return marginMillis
-                + parameters.getLongestRetentionMillis(
-                        RecordType.SERVICE, marginMillis + getDurationMillis(parameters));
+                + Math.max(
+                        MIN_DURATION_MILLIS,
+                        parameters.getLongestRetentionMillis(
+                                RecordType.SERVICE, marginMillis + getDurationMillis(parameters)));
     }
 
     /** Returns for how long no save has counted a minority at the end of the loss timeout. A slot allows for the last save's duration. */
@@ -53,7 +59,7 @@ public final class MajorityLease {
 
     /** A minority serves each service record that was saved before its separation until that expires. */
     private static long getDurationMillis(NetworkParameters parameters) {
-        return parameters.getRetentionMillis(RecordType.SERVICE);
+        return Math.max(MIN_DURATION_MILLIS, parameters.getRetentionMillis(RecordType.SERVICE));
     }
 
     public void load() {
