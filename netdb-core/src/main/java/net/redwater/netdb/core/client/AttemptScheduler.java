@@ -204,7 +204,8 @@ public final class AttemptScheduler {
             }
             case AWAITING_RESPONSE -> {
                 if (attempts.hasPipelinedAttempt()) {
-                    if (nowMillis >= attempts.getOverdueMillis() || attempts.isLatestWithdrawn()) {
+                    // Other tunnels can make the pool withhold a working one, and must not thereby pass it.
+                    if (nowMillis >= attempts.getOverdueMillis() || !attempts.isLatestWorking()) {
                         awaitPipelinedAttempt();
                     } else {
                         setTimer(attempts.getOverdueMillis());

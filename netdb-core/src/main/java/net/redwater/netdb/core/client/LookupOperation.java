@@ -149,10 +149,11 @@ final class LookupOperation implements AttemptScheduler.Operation {
                         : tally.getStrength(groups) == ReadTally.Strength.READ);
     }
 
+    /** Proxies may withhold attestations, so a lookup that has asked them keeps trying others. */
     @Override
     public boolean awaitsSilentReplicas() {
         ReplicaGroups groups = getGroups();
-        return scheduler.hasFullPoolResponded()
+        return proxied == null && scheduler.hasFullPoolResponded()
                 && context.membership().isReadable()
                 && tally.getStrength(groups) == ReadTally.Strength.NONE
                 && tally.lacksOnlySilentReplicas(groups);

@@ -185,9 +185,13 @@ final class SentAttempts {
         return !pool.getTunnels().contains(getLatest().attempt.tunnel());
     }
 
+    boolean isLatestWorking() {
+        return getLatest().attempt.tunnel().isWorking();
+    }
+
     /** After a loss, returns whether the latest attempt's tunnel does not work, and the pool offers one that has been built since. */
     boolean isLatestReplaced() {
-        return !getLatest().attempt.tunnel().isWorking() && !knownTunnels.containsAll(pool.getTunnels());
+        return !isLatestWorking() && !knownTunnels.containsAll(pool.getTunnels());
     }
 
     /**

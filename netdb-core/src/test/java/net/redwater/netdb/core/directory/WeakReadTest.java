@@ -88,8 +88,9 @@ class WeakReadTest {
     }
 
     /** Five seniors and any second tunnel make a result, so a pipelined attempt must not overtake the second one. */
-    @Test
-    void fastHostileLastRelayIsNotTheSecondTunnel() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fastHostileLastRelayIsNotTheSecondTunnel(boolean isSecondWithheld) {
         fixture.publish(2);
         fixture.advanceTime(1000);
         List<Contact> holders = groups.getWitnesses().subList(0, 3);
@@ -100,6 +101,12 @@ class WeakReadTest {
         }
         // With only these, the second attempt cannot end before a holder has answered.
         tunnels.get(1).omittedReplicas = groups.senior().subList(4, 8);
+        if (isSecondWithheld) {
+            fixture.network.getScheduler().schedule(ROUND_TRIP_MILLIS / 2, () -> {
+                offeredTunnels.remove(1);
+                demandListener.run();
+            });
+        }
 
         assertFindsSecondRecord();
         assertThat(tunnels).allMatch(tunnel -> tunnel.requestCount == 1);
