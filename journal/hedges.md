@@ -36,3 +36,18 @@ attempt may spend the budget down to 16, and to 20 on tunnels that it has not us
 
 A hedge that is answered before its predecessor gets its token back, since a retry would have followed anyway. On 250 hosts at 290 µs, 2% without
 that refund and 5% with it gave the same p99 (1,525 and 1,528 ms) and no failure. The ratio is 3%.
+
+## Each trigger removed by itself
+
+60 routers on links of 40 to 400 ms with 2% loss. 15% of the relays are `mixed`, and then a fifth crash. 16 seeds, about 15,750 lookups.
+
+| Removed | Failed lookups | Mean p99 | Datagrams per lookup |
+|---|---|---|---|
+| Nothing | 0 | 3,911 ms | 54.6 |
+| Hedges after a loss | 6 | 4,970 ms | 48.7 |
+| Their larger budget and earlier time on unused tunnels | 2 | 4,193 ms | 53.1 |
+| The hedge when the pool withdraws a tunnel | 2 | 4,016 ms | 54.9 |
+| The retry when the pool replaces a tunnel | 2 | 4,004 ms | 54.3 |
+
+None of them can go for free, although counts of 2 are weak evidence. Without the hedge when time runs out, the scenario of bug I-46 failed 235 instead of 277 lookups after its surge in 12 seeds, and at
+3 times the load 1,073 instead of 1,160 in 60. So it costs where every run fails. It stays, because it [halved](calls-after-a-surge.md) the rare failures of milder surges, which we did not rerun.

@@ -153,7 +153,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
     @Override
     public boolean awaitsSilentReplicas() {
         ReplicaGroups groups = getGroups();
-        return proxied == null && scheduler.hasFullPoolResponded()
+        return proxied == null
+                && scheduler.hasFullPoolResponded()
                 && context.membership().isReadable()
                 && tally.getStrength(groups) == ReadTally.Strength.NONE
                 && tally.lacksOnlySilentReplicas(groups);
