@@ -51,6 +51,10 @@ public final class RosterRefresher {
     private static final int CONCLUSIVE_LISTING_COUNT = 12;
 
     private static final int MAX_STALE_POLL_REPETITION_COUNT = 2;
+
+    /** One of this many consecutive failed attempts searches for other voters. */
+    private static final int VOTER_SEARCH_PERIOD = 4;
+
     private static final long INITIAL_RETRY_MILLIS = 100;
     private static final long MAX_RETRY_MILLIS = 4000;
 
@@ -174,6 +178,10 @@ public final class RosterRefresher {
                 && state == State.CONNECTED
                 && (!isPollUrgent() || local.getOrigin() == LocalRoster.Origin.IMPORT)) {
             pollNarrowly(this::handleNarrowResult);
+        } else if (failureCount % VOTER_SEARCH_PERIOD == VOTER_SEARCH_PERIOD / 2
+                && context.electorate().getAllVoters(local.getTable()).size()
+                        < local.getTable().size()) {
+            searchVoters();
         } else {
             pollWidely();
         }
@@ -212,8 +220,24 @@ public final class RosterRefresher {
                 callback);
     }
 
+    /** The voters of an old table may all have left or moved. Any members can name the present ones, but only those decide the poll. */
+    private void searchVoters() {
+        PeerSample sample = PeerSample.draw(context, local.getTable(), WIDE_PEER_COUNT);
+        startPoll(sample, RosterPoll.Requirement.MAJORITY_OR_FRESH, downloadTimeoutMillis, result -> {
+            RosterDelta delta = result.delta();
+            if (delta == null) {
+                reportResult(result, false);
+            } else {
+                Roster roster = local.computeRoster(delta);
+                pollWidely(
+                        context.cache().getTable(context.getCrypto(), roster, roster.getStage(context.getWallMillis())),
+                        MAX_STALE_POLL_REPETITION_COUNT);
+            }
+        });
+    }
+
     private void pollWidely() {
-        pollWidely(MAX_STALE_POLL_REPETITION_COUNT);
+        pollWidely(local.getTable(), MAX_STALE_POLL_REPETITION_COUNT);
     }
 
     /**
@@ -221,9 +245,8 @@ public final class RosterRefresher {
      * polls end within a round trip, so such a poll is repeated. The limit keeps liars from blocking a network's restart.
      * It asks only voters, so that newcomers neither decide a large change nor isolate this router by their silence.
      */
-    private void pollWidely(int repetitionCount) {
-        PeerSample sample = PeerSample.draw(
-                        context, context.electorate().getAllVoters(local.getTable()), WIDE_PEER_COUNT)
+    private void pollWidely(FloodfillTable table, int repetitionCount) {
+        PeerSample sample = PeerSample.draw(context, context.electorate().getAllVoters(table), WIDE_PEER_COUNT)
                 .replacePeers(movedPeers);
         movedPeers.clear();
         startPoll(sample, RosterPoll.Requirement.MAJORITY_OR_FRESH, downloadTimeoutMillis, result -> {
@@ -231,7 +254,7 @@ public final class RosterRefresher {
                     && result.freshVoteOpposed()
                     && !result.availability().overloaded()
                     && repetitionCount > 0) {
-                pollWidely(repetitionCount - 1);
+                pollWidely(table, repetitionCount - 1);
             } else {
                 handleResult(result, true);
             }
