@@ -57,4 +57,3 @@ The price is that a full prefix refuses honest volunteers too, and members that 
 - The candidate limit is 49,152. Over 6,144 prefixes can still fill it. Fewer winners as it fills, with an expiry for candidates that keep postponing, would end that.
 - Returning members draw like newcomers, so a flood of candidates that have an age delays them as well.
 - Candidates probe each other, so the network's total grows with their number.
-- A volunteer's status does not say why its probation restarts.

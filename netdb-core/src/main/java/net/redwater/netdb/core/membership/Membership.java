@@ -328,7 +328,7 @@ public final class Membership implements MembershipView, RequestHandler {
         return enrollment.findUnreachableEndpoint();
     }
 
-    /** Returns why the network cannot save some keys, as a sentence for the operator. */
+    /** Returns why the network cannot save some keys, or does not admit this router, as a sentence for the operator. */
     public @Nullable String findProblem() {
         if (documents.getStore().isRecoveryPending()) {
             return "The network document declares a recovery. Restart this floodfill to apply it.";
@@ -352,7 +352,7 @@ public final class Membership implements MembershipView, RequestHandler {
         }
         return (isMaintaining() ? local.isDegraded() : votersDegraded)
                 ? "The network is split, or too many floodfills are down or have opted out, so publishes can fail."
-                : null;
+                : enrollment.findRefusalReason();
     }
 
     /** Returns the median of the floodfills' clocks, or the wall time before any has answered. */

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,21 @@ class AdmissionLimitTest {
         }
 
         cluster.waitForAgreement(100, SlotSchedule.MAX_VIEW_LAG_MILLIS);
+    }
+
+    @Test
+    void volunteerReportsItsDeferralUntilItIsAdmitted() {
+        MembershipCluster cluster = MembershipCluster.start(10, 1);
+        List<MembershipRouter> founders = cluster.getRouters(0, 10);
+        founders.forEach(founder -> founder.overrideHandler(
+                request -> request.reply(AdmissionVerdict.DEFERRED.encode(), null), MembershipMessage.ANNOUNCE));
+        Membership volunteer = cluster.getRouter(10).optIn().getMembership();
+
+        cluster.advanceTime(90_000);
+        assertThat(volunteer.findProblem()).contains("defer this router's admission");
+
+        founders.forEach(MembershipRouter::restoreHandler);
+        cluster.waitUntil(() -> volunteer.findProblem() == null, 30_000);
     }
 
     @Test
@@ -71,7 +88,7 @@ class AdmissionLimitTest {
 
         // Neither a newcomer nor a founder that moves takes the place of a member that keeps its age.
         volunteers.get(0).crash();
-        cluster.addRouter(cluster.getNetwork().addHost(toEndpoint.apply(100)))
+        MembershipRouter newcomer = cluster.addRouter(cluster.getNetwork().addHost(toEndpoint.apply(100)))
                 .start()
                 .optIn();
         MembershipRouter founder = cluster.getRouter(9);
@@ -79,6 +96,9 @@ class AdmissionLimitTest {
         founder.start().optIn();
         cluster.advanceTime(3 * ESTABLISHMENT_MILLIS);
         cluster.waitForAgreement(8 + MAX_COUNT_PER_PREFIX, 1000);
+        assertThat(List.of(newcomer, founder))
+                .allSatisfy(router ->
+                        assertThat(router.getMembership().findProblem()).contains("address prefix"));
 
         // The former member returns, and another moves within the prefix.
         volunteers.get(0).restart();
@@ -90,5 +110,6 @@ class AdmissionLimitTest {
                 .extracting(Floodfill::contact)
                 .containsAll(
                         volunteers.stream().map(MembershipRouter::getContact).toList());
+        assertThat(volunteers).allMatch(router -> router.getMembership().findProblem() == null);
     }
 }

@@ -101,7 +101,10 @@ public final class AdmissionControl {
     }
 
     private void addCandidate(Announcement announcement) {
-        if (candidates.canWinSlot(announcement.member()) && candidates.hasCapacityFor(announcement.member())) {
+        Member member = announcement.member();
+        if (candidates.canWinSlot(member)
+                && candidates.hasCapacityFor(member)
+                && candidates.hasPrefixCapacityFor(member)) {
             candidates.addCandidate(announcement);
         }
     }
@@ -123,6 +126,9 @@ public final class AdmissionControl {
         }
         if (!hasProbeSlot(source) || !candidates.hasCapacityFor(announcement.member())) {
             return AdmissionVerdict.BUSY;
+        }
+        if (!candidates.hasPrefixCapacityFor(announcement.member())) {
+            return AdmissionVerdict.PREFIX_FULL;
         }
         return isAuthentic(announcement) ? AdmissionVerdict.PROBING : AdmissionVerdict.INVALID;
     }

@@ -15,7 +15,9 @@ public enum AdmissionVerdict {
     /** The signature or the activation time is wrong, or another key holds the position. */
     INVALID,
     /** Other candidates have won the slot of the activation, so a later one must be announced. */
-    DEFERRED;
+    DEFERRED,
+    /** The address prefix has its maximum of candidates or of members. */
+    PREFIX_FULL;
 
     private static final List<AdmissionVerdict> VALUES = List.of(values());
 

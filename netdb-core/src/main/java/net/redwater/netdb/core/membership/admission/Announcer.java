@@ -46,7 +46,7 @@ final class Announcer {
     private final Backoff backoff;
     private final long startMillis;
     private final Runnable restartListener;
-    private final Consumer<AdmissionVerdict> probeListener;
+    private final Consumer<AdmissionVerdict> verdictListener;
     private Cancellable pendingWork = Cancellable.NONE;
 
     /** The verdict of most of the latest sample, and how many samples in a row have had it. */
@@ -54,14 +54,14 @@ final class Announcer {
 
     private int repeatCount;
 
-    /** {@code restartListener} runs, and announcing ends, when only a new probation can be admitted. {@code probeListener} gets each majority for {@code PROBING} or {@code ADMITTED}. */
+    /** {@code restartListener} runs, and announcing ends, when only a new probation can be admitted. {@code verdictListener} gets the verdict of each sample. */
     Announcer(
             MembershipContext context,
             LocalRoster local,
             Member member,
             Runnable restartListener,
-            Consumer<AdmissionVerdict> probeListener) {
-        this.probeListener = probeListener;
+            Consumer<AdmissionVerdict> verdictListener) {
+        this.verdictListener = verdictListener;
         this.context = context;
         this.local = local;
         this.member = member;
@@ -106,9 +106,7 @@ final class Announcer {
                 .orElse(AdmissionVerdict.BUSY);
         repeatCount = majorityVerdict == verdict ? repeatCount + 1 : 1;
         verdict = majorityVerdict;
-        if (isAdmitted() || verdict == AdmissionVerdict.PROBING) {
-            probeListener.accept(verdict);
-        }
+        verdictListener.accept(verdict);
         if (needsNewProbation()) {
             restartListener.run();
         } else {

@@ -103,9 +103,10 @@ public final class CandidateRegistry {
     /** A full registry refuses newcomers instead of evicting, or a flood could reset every honest probation. */
     boolean hasCapacityFor(Member member) {
         Candidate previous = byPosition.get(member.getPosition());
-        if (previous == null ? byPosition.size() >= MAX_COUNT : isRecent(previous)) {
-            return false;
-        }
+        return previous == null ? byPosition.size() < MAX_COUNT : !isRecent(previous);
+    }
+
+    boolean hasPrefixCapacityFor(Member member) {
         if (!context.getParameters().addressPrefixRules()) {
             return true;
         }

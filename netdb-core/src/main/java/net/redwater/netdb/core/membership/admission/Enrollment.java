@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This router's own entry: what it claims, and how that follows from the operator's choice and the majority's roster. */
 public final class Enrollment {
-    /** 30 to 80 s of announcements, in which gossip takes an admitted one to every floodfill. */
-    private static final int MAX_UNADMITTED_PROBE_COUNT = 8;
-
     /** A poll that begins this long before the activation, or later, follows every floodfill's last slot for the listing. */
     private static final long MISSED_LISTING_LEAD_MILLIS =
             SlotSchedule.MIN_LISTING_LEAD_MILLIS - SlotSchedule.SLOT_MILLIS / 2;
@@ -53,11 +50,11 @@ public final class Enrollment {
     private final MembershipStore store;
     private final ProtocolVersions versions;
     private final Runnable ageListener;
+    private final VerdictHistory verdicts = new VerdictHistory();
     private @Nullable Endpoint requestedEndpoint;
     private @Nullable Member entry;
     private @Nullable Announcer announcer;
     private OptionalLong extensionChangeMillis = OptionalLong.empty();
-    private int unadmittedProbeCount;
     private long entryId;
     private boolean optedOut;
     private boolean entryUnsaved;
@@ -127,9 +124,14 @@ public final class Enrollment {
 
     /** Returns the announced endpoint, if the floodfills keep probing it and never get an answer from there. */
     public @Nullable Endpoint findUnreachableEndpoint() {
-        return entry != null && announcer != null && unadmittedProbeCount >= MAX_UNADMITTED_PROBE_COUNT
+        return entry != null && announcer != null && verdicts.isUnreachable()
                 ? entry.getContact().endpoint()
                 : null;
+    }
+
+    /** Returns the limit for which the floodfills keep refusing this router's entry, as a sentence for the operator. */
+    public @Nullable String findRefusalReason() {
+        return announcer == null ? null : verdicts.findRefusalReason();
     }
 
     /** Brings the entry in line with the roster, and announces it if the roster lacks it. */
@@ -158,10 +160,10 @@ public final class Enrollment {
             }
             setEntry(desired);
             if (desired.equals(listed)) {
-                unadmittedProbeCount = 0;
+                verdicts.clear();
                 stopAnnouncing();
             } else if (announcer == null) {
-                announcer = new Announcer(context, local, desired, this::restartProbation, this::countProbe);
+                announcer = new Announcer(context, local, desired, this::restartProbation, verdicts::addVerdict);
                 announcer.sendAnnouncement();
             }
         }
@@ -239,11 +241,6 @@ public final class Enrollment {
         return new Member(
                 new Floodfill(contact, optInMillis),
                 Math.max(probationEndMillis, SlotSchedule.getEarliestActivationMillis(context.getSlotClockMillis())));
-    }
-
-    /** The count outlasts an announcer, which is replaced whenever the activation is postponed. */
-    private void countProbe(AdmissionVerdict verdict) {
-        unadmittedProbeCount = verdict == AdmissionVerdict.ADMITTED ? 0 : unadmittedProbeCount + 1;
     }
 
     private void restartProbation() {
