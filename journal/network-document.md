@@ -45,7 +45,7 @@ One run each. No call failed and no answer was wrong.
 | Run | Changes | Lookups | Publishes |
 |---|---|---|---|
 | `scenarios/parameter-change.toml`: 80 floodfills, with restarts, erased disks and joins | Two, of rotation and lifetimes | 126,036 | 13,725 |
-| The same with 600 floodfills, of which 5% drop directory requests; one change, submitted 8 s before its deadline | One | 34,637 | 3,816 |
+| 600 floodfills, of which 5% drop directory requests, and no other fault. The document is submitted 8 s before its deadline. | One | 34,637 | 3,816 |
 | `NetworkDocumentIT`: 8 processes that have adopted the keys one by one, of which one misses the transition | One | 551 | 567 |
 
 The IT first failed before its document was due, and the relay that it stops was wrongly blamed. With lifetimes of 25 s, the majority lease turned read-only before a floodfill's first renewal. The lease now lasts at least 80 s.
