@@ -255,7 +255,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 78: after a change of `rotation_period`, live records were `NOT_FOUND`](bug-78-changed-rotation.md)
 - [Bug 79: the swap of a client had no margin](bug-79-client-swap-readmits.md)
 - [Bug 80: a records.db with a corrupt header or schema was not replaced](bug-80-header-corruption.md)
-- [Bug 81: one run of seed 682 refused an authorized client twice (open)](bug-81-intermittent-not-authorized.md)
+- [Bug 81: a miscompilation refused authorized clients](bug-81-intermittent-not-authorized.md)
 - [Bug 82: publishes fail while a few relays reach no floodfill (partly fixed)](bug-82-disconnected-last-relays.md)
 - [Bug 83: restarted, healthy floodfills drop queries if clocks differ within the skew](bug-83-restart-with-clock-offsets.md)
 - [Bug 90: Frequent updates keep a standby from taking over, and the service lapses](bug-90-standby-updates-prevent-takeover.md)

@@ -1,6 +1,6 @@
-# Bug 81: one run of seed 682 refused an authorized client twice (open)
+# Bug 81: a miscompilation refused authorized clients
 
-**Open. The cause is unknown, the failure was not reproduced, and no product code was changed for it.**
+**Fixed; [the cause](#the-cause) is at the end.** The first investigation did not reproduce it.
 
 A model found it while running `mvn verify` twice on 0f8ccf8b (32 Intel Xeon cores, OpenJDK 17.0.15). In one run,
 `ExplorationRegressionTest` had 2 wrong answers for seed 682. The first was `REJECTED (NOT_AUTHORIZED)` at router 0, from -7.570 s to -7.102 s.
@@ -42,11 +42,21 @@ All ran 0f8ccf8b on an AMD EPYC with AVX-512, on OpenJDK 17.0.15 with the serial
 The six sets: default; `StressIGVN`, `StressGCM` and `StressLCM`; `AVX3Threshold=0`, `UseFastStosb` and `-UseXMMForObjInit`;
 `CompileThresholdScaling=0.1` and `-Xbatch`; `UseAVX=2`; `-Xbatch -Xmn4m`. One search of OpenJDK's pull requests found no matching defect.
 
-## What remains
+## The cause
 
-A miscompilation that a deoptimization soon discards would explain a failure on first use; a hardware fault is also possible. Both are guesses,
-and both could affect real routers. Not tried: the same Xeon model, and repeated runs after the test classes that preceded this one in its JVM,
-which decide the compiler's profiles.
+The guess was a miscompilation, and `ConcurrentSimulationsTest` was added as a guard. Much later it failed: in one JVM of a build, every lookup of a private service ended `NOT_AUTHORIZED` from some moment on, also in
+the next test class. The same seeds passed alone.
 
-`ConcurrentSimulationsTest` compares every operation of one run with three concurrent runs of the same seed, each with over 1,000 lookups of private
-services. It passes, so it guards the property but does not show the bug, and cannot be marked as expected to fail.
+A loop of opens again failed in none of 12 JVMs. **What all experiments had lacked was other inlining decisions.** With random ones, given as `CompileCommand`s, 1 of 48 JVMs failed in all but its first 4,000 calls. So did the
+production cryptography with the same decisions, so it could hit any router on OpenJDK 17.0.15 with AVX-512, until its restart.
+
+| JVM option, with those decisions | Fails |
+|---|---|
+| None, or `-XX:-UseSuperWord` | Yes |
+| `-XX:UseAVX=2`, `-XX:ArrayOperationPartialInlineSize=0`, `-XX:-DoEscapeAnalysis`, `-XX:-ReduceBulkZeroing`, or without the intrinsic of `clone` or of `arraycopy` | No |
+
+`ClientEnvelope.applyMask` cloned 16 bytes that `Arrays.copyOfRange` had just produced. We infer that C2 lets the clone read its source before the masked store that replaces a short copy, if that source does not escape. We did not read the machine code.
+
+**Fix.** `applyMask` has no clone, and neither has `QueryCipher`, the only other code that could clone a fresh copy. A JVM option in the launcher would not protect embedded routers.
+
+**Test.** `CompiledEnvelopeTest` forces the decisions in a child JVM. With the clone, 2,659 of its 3,000 opens fail. It can fail only on such a processor.

@@ -7,4 +7,10 @@ import net.redwater.netdb.core.record.LookupTarget;
  *
  * @param earlyLastKnown whether the lookup ends with its last known record once no tunnel has delivered a quorum, instead of at its deadline
  */
-public record LookupRequest(LookupTarget target, boolean earlyLastKnown) {}
+public record LookupRequest(LookupTarget target, boolean earlyLastKnown) {
+    /** Omits the target, which is a secret. */
+    @Override
+    public String toString() {
+        return "LookupRequest";
+    }
+}

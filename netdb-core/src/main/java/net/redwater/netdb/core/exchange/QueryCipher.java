@@ -51,7 +51,7 @@ final class QueryCipher {
 
     /** Encrypts or decrypts the request's secret. The payload's tag shows whether the result is right. */
     byte[] maskSecret(byte[] secret) {
-        byte[] result = secret.clone();
+        byte[] result = Arrays.copyOf(secret, secret.length);
         crypto.applyKeystream(key, SECRET_KIND, result, 0, result.length);
         return result;
     }

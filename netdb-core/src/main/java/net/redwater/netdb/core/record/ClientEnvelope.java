@@ -145,6 +145,7 @@ final class ClientEnvelope {
         return environment.random().nextLong() & HOST_TAG_MASK;
     }
 
+    /** JDK 17 can miscompile a {@code clone} of {@code contentKey} (bug 81). */
     private static byte[] applyMask(byte[] mask, byte[] contentKey) {
         ByteReader maskReader = new ByteReader(mask).skip(SLOT_ID_BYTES);
         ByteReader keyReader = new ByteReader(contentKey);
