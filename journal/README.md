@@ -82,6 +82,8 @@ each decision; [docs](../docs) has the current ones.
 - [A weak read pipelines its attempts](pipelined-attempts.md)
 - [Which hedges are worth their load](hedges.md)
 - [Every router knows the hot keys](hot-key-list.md)
+- [A sudden crowd is reported by its first 32 lookups](sudden-crowds.md)
+- [The tail of hot keys: captured groups and the choice of proxies](hot-key-tail.md)
 - [A router behind a slow path](slow-paths.md)
 - [Large runs of release 0.1.0](release-0.1.0-figures.md)
 - [Where the time of a call goes](tracing.md)

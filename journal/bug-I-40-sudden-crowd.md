@@ -23,4 +23,6 @@ The last three rows leave the escape from silent first ranks as fast as it was. 
 **Open.** Lookups that begin in the first 11 s still fail. A replica's kernel pays for each query that arrives, so only clients that already know the key can relieve it.
 The crowd on 1,000 hosts was not run again.
 
+**Later.** [Early reports and pushes](sudden-crowds.md) ended the failures at full size. The test's slower replicas still fail about 1% of its lookups.
+
 **Test.** `CrowdOverloadTest.suddenCrowdViolatesNoPromise`, expected to fail.

@@ -1,0 +1,70 @@
+# A sudden crowd is reported by its first 32 lookups
+
+## Problem
+
+In `sudden-crowd.toml`, 18,000 lookups a second go to a cold key. Each replica receives about 13,000 queries a second, and its kernel alone can take 8,700.
+Commit 957d2c6a failed 28,183 of 246,490 lookups, and real machines [810 to 985](where-the-time-goes.md). Every second without the list leaves the replicas with about 3 s of
+work, and their hosts can spare half of their time for it. So the time until the routers know the key decides everything.
+
+A [notice](hot-key-list.md) came too late, and at the lowest level: a witness signed it at 250 lookups within a second, by when its own datagrams were
+queued. Routers then learned it only from their next answer or poll.
+
+## Design
+
+A crowd does not arrive as a step, because tunnels differ by about 100 ms. A replica therefore sees some dozens of its queries while it still has time to
+send. It reports those without knowing the rate, floodfills push the key at an assumed level, and a witness corrects the level later.
+
+| After the crowd begins, in steps of 50 ms | Traced with counters in the simulator |
+|---|---|
+| 150 | The first replicas report. |
+| 300 | Half of the 2,500 floodfills have the notice. |
+| 450 | Half of the new lookups start at proxies; nearly all from 500 ms. |
+
+## What each change gains
+
+One simulator run each. The small variant has a shorter setup and crowd, and in its first row 1,200 floodfills.
+
+| Change, cumulative | Failed | p99 of the crowd's first second; third; last, ms | Small variant: failed; p99 of its third second |
+|---|---|---|---|
+| Before | 28,183 | 10,027; 10,027; 6,619 | |
+| Early reports and the push | 1 | 7,307; 5,865; 3,834 | 91; 7,635 |
+| Large batches have the priority of upkeep, wait 2 s and announce that; no redundant proxy or early hedge above 64 proxies; notices go to 10 peers | **0** | 3,785; 2,916; 1,950 | 0; 2,720 |
+| The same as committed, on seed 2 | **0** | 4,227; 3,310; 2,146 | |
+
+The changes of the third row were not measured separately. Before them, the counters showed the push in time and the batches failing for seconds afterwards.
+Replicas with a queue refuse an `ATTEST` for 200 lookups as readily as one lookup, and late attestations missed the timeout of 1 s. With a redundant proxy,
+each got 280 queries a second, which overflowed its first batch. Each failure cost its clients a further attempt, and that saturated the whole network.
+
+| Elsewhere | Before | After |
+|---|---|---|
+| `hot-key-step.toml`: p99, ms; datagrams per lookup | 3,723; 11.6 | 2,329; 9.6 |
+| `hot-key-overload.toml`: failed; p99 | 0; 5,632 | 0; 5,243 |
+| `CrowdOverloadTest`'s scenario: failed of 8,514 | 2,908 | 60 |
+| `SuddenCrowdTest`'s, with unlimited processors: direct queries per lookup; p50; p99 | 4.65; 559; 1,743 | 2.25 to 2.34; 722; 1,920 |
+| `surge-skewed.toml`, simulated, with other changes too; it raises no alarm: goodput at 20 times; failed publishes; those that are violations | 5,591; 6,269; 18 | 5,583; 5,972; 111 |
+
+`SuddenCrowdTest` shows the cost: a crowd of 2,000 a second that the replicas could have served moves to 128 proxies at once.
+
+## What stands in the way of 1.5 s
+
+The same 24,000 lookups a second without a crowd have a p99 of 844 ms, so the machines allow it.
+A proxied lookup adds a batch's wait and a round trip to the replicas: 408 and 151 ms at the median. The replicas' queues last until the fourth second, and
+they lengthen the batch interval meanwhile. The wait falls only with fewer proxies, or with more than 300 attestations a second.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A proxy also reports an unlisted key for which it has 16 queries and no attestation after 300 ms | It comes a second after the replicas' report. On hosts too slow for that report, the p99 rose from 6,332 to 7,336 ms, and `CrowdOverloadTest`'s failures from 60 to 124. Proxies report only a jump of their own queries. |
+| Half as many proxies above 64, to halve the batch interval | The p99 of the eighth second was 2,310 ms in the small variant, against 2,040 at full length. |
+| One detector for both roles, with a window that grows by the whole lag | A ramp on stalling hosts raised an alarm in 3 of 3 runs. We suspected proxies that enter a key's range with 250 queries a second. With their own threshold and a bounded window, 1 of 3 did. |
+| Assuming 8 ms of batch window per proxy for every crowd | Stalling proxies of a small crowd were hedged too late for `ProxiedLookupTest`. |
+
+**Wrong guess.** We expected the push to be the whole fix. It removed the failures, and left the latency near the timeout.
+
+## Limits of an attacker
+
+32 lookups imitate a crowd, so requiring several signers would protect nothing. The rate limit bounds the cost instead: 2 pushes in 20 s are 11 datagrams per router and
+poll interval, and the poll has 10. They are outside the floodfills' query budget, whose burst is smaller than one push. An attacker who uses up the limit restores the old spread of the list.
+
+That is one reason why answers still name new hot keys. The other is a gradual ramp, which raises no alarm, and under which 60,000 routers [collapsed](hedges.md) with polls alone.
