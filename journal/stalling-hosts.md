@@ -27,6 +27,9 @@ requests acknowledgments nor reports an overdue response, and a last relay sends
 | At a standing delay of 5 ms | 1,420; 1,304; 1,339; not run | | 4,220 |
 | **That, and it returns only below a mean lag of 6 ms** | 1,638; 1,269; 1,323; 1,437 | 464 | 4,329 |
 
+The queue first had to stand for 300 ms. In `ProcessorOverloadTest` at 3.5 times the load, a mean of 186 lookups then failed over 20 salts, with a deviation of about 80. With **200 ms** it is 159, and with 100 ms 130,
+but then a long stall ends the slack. Ending it at a mean lag of 6 ms gained nothing. On half of `virtual-machines.toml`, 200 ms left the p99 at 1,696 ms against 1,693, in one run each.
+
 ## The slowest tunnel succeeded late ones
 
 A pool avoided its slowest tunnel only while all 5 were responsive. But the first tunnel changes mostly when it is late, and is then withheld for 15 s. So its successor was the

@@ -34,6 +34,9 @@ final class AdmissionController implements Admission {
 
     private static final int REFUSAL_SAMPLE_COUNT = 12;
 
+    /** Optional work ends before any other is refused, after a queue of 200 ms. */
+    private static final int SLACK_SAMPLE_COUNT = 8;
+
     /** Without a standing queue, sampling ends this long after the last decision, so that an idle router sets no timer. */
     private static final long IDLE_TIMEOUT_MILLIS = 2000;
 
@@ -89,6 +92,7 @@ final class AdmissionController implements Admission {
     private final Uplink uplink;
     private final Disk disk;
     private final StandingDelay pressureDelay = new StandingDelay(PRESSURE_SAMPLE_COUNT);
+    private final StandingDelay slackDelay = new StandingDelay(SLACK_SAMPLE_COUNT);
     private final StandingDelay processorDelay = new StandingDelay(REFUSAL_SAMPLE_COUNT);
     private final StandingDelay uplinkDelay = new StandingDelay(REFUSAL_SAMPLE_COUNT);
     private final LeakyBucket recentOwnWork;
@@ -209,6 +213,7 @@ final class AdmissionController implements Admission {
             environment.scheduler().schedule(sampleAtMillis - nowMillis, this::handleTimer);
         } else {
             pressureDelay.reset();
+            slackDelay.reset();
             processorDelay.reset();
             uplinkDelay.reset();
             meanLagMillis = 0;
@@ -223,6 +228,7 @@ final class AdmissionController implements Admission {
         sampleAtMillis = nowMillis + SAMPLE_INTERVAL_MILLIS;
         double lagMillis = (double) environment.scheduler().getLagMillis();
         pressureDelay.addSample(lagMillis);
+        slackDelay.addSample(lagMillis);
         processorDelay.addSample(lagMillis);
         uplinkDelay.addSample(uplink.getQueueDelayMillis(nowMillis));
         meanLagMillis += MEAN_LAG_GAIN * (Math.min(lagMillis, MAX_LAG_SAMPLE_MILLIS) - meanLagMillis);
@@ -231,7 +237,7 @@ final class AdmissionController implements Admission {
             queuedAtMillis = nowMillis;
             queuedMillis.addAmount((double) weightMillis, nowMillis);
         }
-        if (processorDelay.getMillis() > SLACK_PROCESSOR_MILLIS
+        if (slackDelay.getMillis() > SLACK_PROCESSOR_MILLIS
                 || (nowMillis < slackFromMillis && meanLagMillis > SLACK_RETURN_LAG_MILLIS)
                 || uplinkDelay.getMillis() > SLACK_UPLINK_MILLIS
                 || disk.getQueueDelayMillis(nowMillis) > SLACK_DISK_MILLIS) {
