@@ -51,6 +51,9 @@ The same 24,000 lookups a second without a crowd have a p99 of 844 ms, so the ma
 A proxied lookup adds a batch's wait and a round trip to the replicas: 408 and 151 ms at the median. The replicas' queues last until the fourth second, and
 they lengthen the batch interval meanwhile. The wait falls only with fewer proxies, or with more than 300 attestations a second.
 
+**Open: lying proxies at this size.** With a further 10% of the floodfills in the mode `mixed`, the small variant with seed 3 fails 16,773 of 125,964 lookups, with 6,396 violations.
+All floodfills had the notice. We did not trace it, and did not run the earlier code on it. We suspect that the retries after lies saturate the hosts.
+
 ## What failed
 
 | Attempt | Result |
