@@ -238,7 +238,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 59: replacing the API token ended `--keep-alive` and `--watch`](bug-59-token-change-ends-streams.md)
 - [Bug 60: a publication never retried a local BUSY](bug-60-keep-alive-never-retries.md)
 - [Bug 61: a standby took over too late from short-lived entry points](bug-61-standby-margin.md)
-- [Bug 62: hosts superseded each other until their calls failed](bug-62-concurrent-publish-livelock.md)
+- [Bug 62: hosts superseded each other until their calls failed (partly fixed)](bug-62-concurrent-publish-livelock.md)
 - [Bug 63: `udp_advertise` was ignored without `reachability = "public"`](bug-63-advertised-endpoint-ignored.md)
 - [Bug 64: a founder without hairpinning failed publishes in a small network](bug-64-no-hairpinning.md)
 - [Bug 65: an advertised address that was assigned after the start was never used](bug-65-address-assigned-late.md)

@@ -3,4 +3,4 @@
 Open. With links of 200 to 400 ms, building the service's tunnel and looking its record up take about 4 of a call's 10 s. If the tunnel then breaks, the rest may not suffice for another
 tunnel and the store. With 30% of the relays suspended, 5 of 30 seeds fail a publish; none did while scenarios skipped the lookup. The host retries.
 
-No fix was built, because [claimed terms](claimed-terms.md) remove the lookup from a public service's renewal.
+[Claimed terms](claimed-terms.md) removed the lookup from a renewal, but the test still fails: a host without a term needs a claim in its place.

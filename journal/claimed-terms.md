@@ -50,6 +50,21 @@ with it, 2 of 3,800 in 19 runs, and 13 before terms.
 
 Two departures have a price, and the model has a test of each. A host that is restored to before an unsaved change can resume below that record. And if time closes a gap, an unsaved record of a lost generation can hide the master key's save, as it could before terms.
 
+Random tests of the product found two faults that the model cannot have, since it has neither clock steps nor overlapping calls on one router:
+
+- After a shared forward step was undone, a private service's holder waited for a lookup, and none succeeds while the replicas hold its future-dated record. It now claims instead (seed 7084 of `scenario explore`; `FenceTest`).
+- A fenced call was not completed by a later one whose record no longer needed one of its epochs, and learned of a retirement only after its backoff (seeds 3027 and 2197 of `HostingModelTest`).
+
+### Cost
+
+| Simulated, on one seed | Before | With terms | Target |
+|---|---|---|---|
+| `publish-cost.toml`: datagrams per added publish | 147 | 120 | 55: **missed** |
+| Its latency p50; p99, ms | 1,388; 2,111 | 925; 1,574 | |
+
+The lookup's 27 datagrams are gone. Of the rest, about 27 are the store's queries and replies, and 30 the tunnel. About 60 announce the replicas' write counters (R7), two observers for each of 13 replicas, and the target had not
+counted those. A renewal without them would be a save whose rollback goes undetected, so they stay.
+
 ### Migration
 
 Nothing is rewritten, so a kill cannot interrupt it. Signed records of formats 1 and 2 stay valid, and `convertVersion` gives their rank when they are parsed. It also converts, on load, a client's remembered version, its

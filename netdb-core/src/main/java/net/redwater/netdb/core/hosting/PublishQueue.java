@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -62,6 +63,9 @@ final class PublishQueue implements PublishOperation.Listener {
 
     private final Set<ServicePublish> informedCalls = new HashSet<>();
 
+    /** The calls that have signed and have no result, in the order of their ranks. */
+    private final Set<ServicePublish> storingCalls = new LinkedHashSet<>();
+
     /** The widenings that have signed and have no result. Their readers count only once they are saved. */
     private final Set<ServicePublish> storingWidenings = new HashSet<>();
 
@@ -96,6 +100,7 @@ final class PublishQueue implements PublishOperation.Listener {
 
     /** {@code call} has signed the latest record, which a higher term has fenced. */
     void repeatCall(ServicePublish call) {
+        storingCalls.remove(call);
         storingWidenings.remove(call);
         waitingCalls.addFirst(call);
         if (state == State.IDLE || state == State.WAITING) {
@@ -107,6 +112,7 @@ final class PublishQueue implements PublishOperation.Listener {
         waitingCalls.remove(call);
         servedCalls.remove(call);
         informedCalls.remove(call);
+        storingCalls.remove(call);
         storingWidenings.remove(call);
         if (waitingCalls.isEmpty()) {
             enterState(State.IDLE);
@@ -120,6 +126,13 @@ final class PublishQueue implements PublishOperation.Listener {
         otherKeysCalls.addAll(pendingCalls);
         otherKeysCalls.addAll(precedingQueue.otherKeysCalls);
         otherKeysCalls.removeIf(ServicePublish::isFinished);
+    }
+
+    /** Returns the calls without a result that have signed before {@code call}, which is storing. */
+    List<ServicePublish> getEarlierStoringCalls(ServicePublish call) {
+        return storingCalls.contains(call)
+                ? storingCalls.stream().takeWhile(other -> !other.equals(call)).toList()
+                : List.of();
     }
 
     boolean hasOtherKeysCall() {
@@ -237,10 +250,13 @@ final class PublishQueue implements PublishOperation.Listener {
         if (heldTerm != null) {
             if (isInformed || !(needsRead || host.needsLookup(call.body))) {
                 signCall(call, heldTerm);
-            } else {
-                startLookup();
+                return;
             }
-            return;
+            // No lookup succeeds while the replicas hold a future-dated record, but grants show it.
+            if (needsRead || !parts.signer().isLastRecordFutureDated()) {
+                startLookup();
+                return;
+            }
         }
         Rank term = host.term.chooseTerm(Math.max(minGeneration, host.getKnownGeneration()));
         if (term == null) {
@@ -281,6 +297,7 @@ final class PublishQueue implements PublishOperation.Listener {
             if (call.isWidening()) {
                 storingWidenings.add(call);
             }
+            storingCalls.add(call);
             call.signRecord(term, claim == null ? null : claim.findProvenTunnel());
             claim = null;
             stopOtherKeysCalls();

@@ -154,6 +154,13 @@ final class RecordSigner {
         return versionSlot.getHighestVersion();
     }
 
+    /** Returns whether the last record that this key has signed on this router was dated by a time that has since been set back beyond the skew. */
+    boolean isLastRecordFutureDated() {
+        long publishTimeMillis = getLastVersion().liveUntilMillis()
+                - parameters.getLifetimeMillis(owner.getLookupTarget().getRecordType());
+        return publishTimeMillis > environment.clock().getWallTimeMillis() + parameters.maxClockSkewMillis();
+    }
+
     boolean hasSigned() {
         return !signedRank.equals(Rank.NONE);
     }

@@ -220,6 +220,10 @@ final class ServicePublish extends Publish {
             failure = new OperationResult.Rejected(RejectionReason.READERS_WIDENED);
         }
         if (failure != null) {
+            if (host.isKeyRetired()) {
+                // They would learn that only after their backoff.
+                queue.getEarlierStoringCalls(this).forEach(call -> call.handleNewerHeader(newerHeader));
+            }
             finish(failure);
         } else if (!newerHeader.isClaim() && !roleCheck.admitPublish(host.probe.describeRecord(newerHeader))) {
             cancel();
@@ -245,6 +249,10 @@ final class ServicePublish extends Publish {
         SignedRecord servedRecord = result.getServedRecord();
         if (servedRecord != null) {
             host.handleSavedRecord(servedRecord, signMonotonicMillis);
+        }
+        if (result instanceof OperationResult.Saved) {
+            // Their stores may be fenced in an epoch that this record no longer needs.
+            queue.getEarlierStoringCalls(this).forEach(call -> call.finish(result));
         }
         finish(result);
     }

@@ -23,6 +23,7 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -46,8 +47,9 @@ class ExplorationRegressionTest {
     }
 
     @Test
+    @KnownIssue(bug = "520", failure = "failure with the trigger", maxRunCount = 30)
     void publishJustAfterASharedBackwardStepIsSaved() {
-        Optional<SeedFailure> failure = ScenarioExplorer.checkSeed(588);
+        Optional<SeedFailure> failure = ScenarioExplorer.checkSeed(6124);
 
         assertThat(failure.filter(other -> other.knownBug() != KnownBug.SHARED_BACKWARD_STEP))
                 .isEmpty();

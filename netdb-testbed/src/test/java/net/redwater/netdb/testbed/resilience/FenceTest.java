@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -13,6 +14,7 @@ import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
@@ -60,6 +62,22 @@ class FenceTest {
 
         assertThat(host.publish(retiredKey, network.createRecord()))
                 .isEqualTo(new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED));
+    }
+
+    /** New plaintext needs a read, and no lookup accepts the replicas' record. */
+    @Test
+    void claimLetsAPrivateServiceReplaceItsFutureDatedRecord() {
+        network.getRouters().forEach(router -> router.stepClock(600_000));
+        network.advanceTime(30_000);
+        host.publish(service, createPrivateRecord());
+        network.getRouters().forEach(router -> router.stepClock(-600_000));
+        network.advanceTime(40_000);
+
+        assertSaved(host, service, createPrivateRecord());
+    }
+
+    private ServiceRecord createPrivateRecord() {
+        return new ServiceRecord(network.createRecord().entryPoints(), Map.of(), List.of());
     }
 
     private Rank claimWithoutRecord(ServiceIdentity key) {
