@@ -125,16 +125,25 @@ final class Announcer {
 
     private long generateDelayMillis() {
         return switch (verdict) {
-            case ADMITTED ->
-                member.hasSameTimes(local.getRoster().findMember(member.getKey()))
-                        ? MIN_RECHECK_MILLIS
-                        : Math.min(
-                                MAX_RECHECK_MILLIS,
-                                Math.max(MIN_RECHECK_MILLIS, context.getMonotonicMillis() - startMillis));
+            case ADMITTED -> getRecheckDelayMillis();
             case DEFERRED ->
                 SlotSchedule.SLOT_MILLIS + context.environment().random().nextLong(SlotSchedule.SLOT_MILLIS / 2);
             default -> backoff.generateDelayMillis();
         };
+    }
+
+    /**
+     * From the time of the listing on, polls show the outcome. A check would give an entry that has missed it to further floodfills, which
+     * would then refuse its replacement until its gossip has ended.
+     */
+    private long getRecheckDelayMillis() {
+        if (member.hasSameTimes(local.getRoster().findMember(member.getKey()))) {
+            return MIN_RECHECK_MILLIS;
+        }
+        long delayMillis =
+                Math.min(MAX_RECHECK_MILLIS, Math.max(MIN_RECHECK_MILLIS, context.getMonotonicMillis() - startMillis));
+        long listingMillis = member.activationMillis() - SlotSchedule.LISTING_LEAD_MILLIS;
+        return context.getSlotClockMillis() + delayMillis < listingMillis ? delayMillis : MAX_RECHECK_MILLIS;
     }
 
     private static boolean hasMajority(Response response, AdmissionVerdict verdict) {
