@@ -55,12 +55,16 @@ Random tests of the product found two faults that the model cannot have, since i
 - After a shared forward step was undone, a private service's holder waited for a lookup, and none succeeds while the replicas hold its future-dated record. It now claims instead (seed 7084 of `scenario explore`; `FenceTest`).
 - A fenced call was not completed by a later one whose record no longer needed one of its epochs, and learned of a retirement only after its backoff (seeds 3027 and 2197 of `HostingModelTest`).
 
+Of about 1,200 new seeds of `HostingModelTest`, none broke a safety rule. In two more, three signers kept deposing each other until a call failed (bug 62).
+
 ### Cost
 
 | Simulated, on one seed | Before | With terms | Target |
 |---|---|---|---|
 | `publish-cost.toml`: datagrams per added publish | 147 | 120 | 55: **missed** |
 | Its latency p50; p99, ms | 1,388; 2,111 | 925; 1,574 | |
+| `peak.toml`: publish p50; p99, ms | 1,434; 2,400 to 3,500 | 963; 1,861 | p99 under 2,000 |
+| Its bytes per lookup, with the larger stamps | 7,021 to 7,098 on other seeds | 7,185 | |
 
 The lookup's 27 datagrams are gone. Of the rest, about 27 are the store's queries and replies, and 30 the tunnel. About 60 announce the replicas' write counters (R7), two observers for each of 13 replicas, and the target had not
 counted those. A renewal without them would be a save whose rollback goes undetected, so they stay.
