@@ -64,10 +64,6 @@ final class DepartureTracker {
     private static final int MAX_ROUTINE_SUSPECT_COUNT =
             (int) (MembershipContext.TIMEOUT_MILLIS * QueryBudget.QUERIES_PER_MILLISECOND);
 
-    /** While a quarter of the budget finds further silent members, the extent of a loss is unknown. */
-    private static final int MAX_RECENT_SILENCE_COUNT =
-            (int) (MIN_SILENCE_MILLIS * QueryBudget.QUERIES_PER_MILLISECOND / 4);
-
     /** Probes fail to count while this floodfill is overloaded, and a batch waits for so many of a member. */
     private static final int MAX_AWAITED_FINAL_PROBE_COUNT = 3;
 
@@ -78,6 +74,8 @@ final class DepartureTracker {
     /** Holds members of the roster only, which bounds it. */
     private final SuspectSet suspects = new SuspectSet();
 
+    private final LossDiscovery lossDiscovery = new LossDiscovery();
+
     /** The members whose latest reply was indirect. Their silence is no news, so it is not gossiped. */
     private final Set<Long> unlinkedPositions = new HashSet<>();
 
@@ -86,9 +84,6 @@ final class DepartureTracker {
 
     /** The slot that follows the latest jump of the slot clock by the removal delay. Earlier ones are of the former time. */
     private long minRemovalSlotMillis = Long.MIN_VALUE;
-
-    /** Until this monotonic time, further members of a loss are expected. Floodfills would remove different ones, and their counts would fail. */
-    private long lossDiscoveryEndMillis = Long.MIN_VALUE;
 
     DepartureTracker(MembershipContext context, LocalRoster local, Prober prober) {
         this.context = context;
@@ -193,9 +188,7 @@ final class DepartureTracker {
             recentSilenceCount += suspect.isSilent() && !isSilenceLongEnough(suspect, nowMillis) ? 1 : 0;
         }
         suspects.removeAll(expiredSuspects);
-        if (recentSilenceCount > MAX_RECENT_SILENCE_COUNT) {
-            lossDiscoveryEndMillis = nowMillis + SlotSchedule.SLOT_MILLIS;
-        }
+        lossDiscovery.handleTick(nowMillis, recentSilenceCount, local.getTable().size());
         dueSuspects.forEach(
                 (queryClass, due) -> sendProbes(queryClass, selectLongestIdle(due, getVacancyCount(queryClass))));
     }
@@ -207,15 +200,10 @@ final class DepartureTracker {
     List<Suspect> getRemovalQueue(Predicate<Member> isExcluded, int maxCount) {
         long nowMillis = context.getMonotonicMillis();
         long maxSlotMillis = context.getSlotClockMillis() + MembershipContext.TIMEOUT_MILLIS;
-        // Members that fall silent again and again must not delay the others for ever.
-        long minSilenceMillis = nowMillis < lossDiscoveryEndMillis
-                ? RemovalSchedule.getMaxProbeGapMillis(local.getTable().size()) / 2
-                : 0;
         return suspects.findAll(
                 suspect -> suspect.isSilent()
                         && suspect.removalSlotMillis <= maxSlotMillis
                         && isSilenceLongEnough(suspect, nowMillis)
-                        && nowMillis - suspect.silenceStartMillis >= minSilenceMillis
                         && !isExcluded.test(suspect.member),
                 maxCount);
     }
@@ -236,6 +224,10 @@ final class DepartureTracker {
     /** Returns whether the result of a final probe of {@code suspect} is worth waiting for. */
     static boolean expectsFinalProbe(Suspect suspect) {
         return suspect.endedFinalProbeCount < MAX_AWAITED_FINAL_PROBE_COUNT;
+    }
+
+    boolean isDiscoveringLoss() {
+        return lossDiscovery.delaysRemovals();
     }
 
     boolean isDepartureMassive() {

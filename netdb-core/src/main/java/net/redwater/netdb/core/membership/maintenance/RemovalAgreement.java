@@ -124,7 +124,7 @@ final class RemovalAgreement {
                         local.getTable().size())) {
             roundSlotMillis = previousSlotMillis;
         }
-        if (schedule.isRoundStart(slotMillis)) {
+        if (schedule.isRoundStart(slotMillis) && !departures.isDiscoveringLoss()) {
             proposeRemovals(repeatedCounts, dueMembers.apply(roundSlotMillis));
         }
     }
@@ -134,7 +134,9 @@ final class RemovalAgreement {
      * removal so closely that it is the recent probe which that needs.
      */
     void advanceQueue(LongFunction<List<Member>> dueMembers) {
-        List<Suspect> queue = departures.getRemovalQueue(failures::containsKey, PROBED_QUEUE_LENGTH);
+        List<Suspect> queue = departures.isDiscoveringLoss()
+                ? List.of()
+                : departures.getRemovalQueue(failures::containsKey, PROBED_QUEUE_LENGTH);
         departures.sendFinalProbes(Stream.concat(
                 confirmationEndMillis.keySet().stream(),
                 queue.stream()
