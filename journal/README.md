@@ -95,6 +95,7 @@ each decision; [docs](../docs) has the current ones.
 - [Agreeing on the floodfill table](membership-agreement.md)
 - [Membership within a fixed budget](bounded-membership.md)
 - [Who votes, and how long a loss blocks the table](electorate.md)
+- [Large tables and large losses (bug 541)](large-tables.md)
 - [Floodfills that lack some links](missing-links.md)
 - [20,000 routers join at once](mass-join.md)
 - [How long an old table may be read](table-expiry.md)

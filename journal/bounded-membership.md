@@ -53,13 +53,13 @@ On 60,000 real routers (`4cb9fccf`) membership stayed at or below 79,500 queries
 saturated, and membership's traffic stayed high after an overload. The simulator reproduced neither, with 6% loss or with 8% of 800 floodfills paused at any time.
 In [the next run](where-the-time-goes.md), of `83d02b63` on faster machines, they completed in 100 to 171 s. Counts of removals and gossip took most of the budget, up to 30,000 and 23,000 queries a second.
 
-The loss of 28% of 2,500 floodfills is **not solved**:
+The loss of 28% of 2,500 floodfills was **not solved** by this design, but by [a later one](large-tables.md):
 
 | Variant | Removed | Report a split | Tables over 30 s old |
 |---|---|---|---|
 | `4cb9fccf`, after 390 s | 4% | 98% | 0% |
 | No duplicate final probes, no count during a backlog of them, and no batch that waits for its slowest member, after 330 s | 31% | 0% | 45% |
-| Also no indirect probes of prepared members, and retransmitted counts (the present code), after 300 s | 60% | 0% | 24%, rising |
+| Also no indirect probes of prepared members, and retransmitted counts, after 300 s | 60% | 0% | 24%, rising |
 
 Counts near the threshold end at different times and with different members, so nearly every floodfill has its own roster. Polls then download pages instead of deltas, within
 the budget, and end late. Whether that settles was not run. Batches that succeed or fail as a whole should keep the rosters few.

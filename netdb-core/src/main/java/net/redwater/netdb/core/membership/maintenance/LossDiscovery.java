@@ -26,7 +26,7 @@ final class LossDiscovery {
         if (recentSilenceCount > MAX_RECENT_SILENCE_COUNT && (waiting || waitedTickCount == 0)) {
             endMillis = nowMillis + SlotSchedule.SLOT_MILLIS;
         }
-        if (1000L * waitedTickCount >= RemovalSchedule.getMaxProbeGapMillis(tableSize) / 2) {
+        if (1000L * waitedTickCount >= RemovalSchedule.getMaxProbeGapMillis(tableSize) / 3) {
             endMillis = Long.MIN_VALUE;
         }
         waiting = nowMillis < endMillis;

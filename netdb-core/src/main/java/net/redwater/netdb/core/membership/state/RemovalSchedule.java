@@ -49,10 +49,13 @@ public enum RemovalSchedule {
         return getCountTimeoutMillis(2 * tableSize);
     }
 
-    /** Returns the longest time between two failed probes that show one silence. The budget allows a probe of every member in it. */
+    /**
+     * Returns the longest time between two failed probes that show one silence. It covers the probes and counts of a lost third, after
+     * whose removal the table has {@code tableSize} members.
+     */
     public static long getMaxProbeGapMillis(int tableSize) {
         return SlotSchedule.REMOVAL_DELAY_MILLIS
-                + (tableSize <= SMALL.maxTableSize ? 0 : (long) (tableSize / QueryBudget.QUERIES_PER_MILLISECOND));
+                + (tableSize <= SMALL.maxTableSize ? 0 : (long) (2 * tableSize / QueryBudget.QUERIES_PER_MILLISECOND));
     }
 
     /** Returns whether a probe that fails {@code gapMillis} after the previous one continues that one's silence. */
