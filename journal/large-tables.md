@@ -1,0 +1,72 @@
+# Large tables and large losses (bug 541)
+
+Simulator figures are from single runs with the scenario's seed, on 2 or 3 cores of a busy host. Removal times are over all pairs of a running and a crashed floodfill.
+
+## Problem
+
+After the loss of 28% of 2,500 floodfills, 60% of the removals were complete after 300 s, nearly every floodfill had its own roster, and a quarter of the tables were over 30 s old
+([the earlier runs](bounded-membership.md#where-it-stops)). Every table change rebuilt the roster and the table. In the simulator's profile of that loss, 60% of the time was the floodfills' tick,
+and 40% was looking up each suspect and each census probe in each table, every second.
+
+## The limit
+
+The budget leaves about 18 queries a second. R14 needs each floodfill's own probes, and two of them 30 s apart, since a gossiped removal time may be false. For 700 of 2,500 that is 1,400 probes,
+and 7 counts of 250 down to 60 queries, about 900. With 15 s until gossip has spread, the least time is about 145 s. For a quarter of 10,000 it is about 7,700 queries, or 7.5 minutes (calculated).
+
+## Design
+
+| Part | Why |
+|---|---|
+| Two failed probes instead of three in tables of over 100, and none in between during a mass departure | The final probe is also the recent one that the removal needs. |
+| Removals wait until the loss is known (`LossDiscovery`) | A count near its threshold fails if a few dead members are still in its population. |
+| Final probes go to the first 200 due members by position, and a count covers the first 100 | All floodfills prepare the same batch, so it succeeds as a whole. |
+| A count asks a member that disagrees again | One failure costs about 10 further queries at a loss of a tenth, and more near a third. |
+| Preparations are not rounded to 30 s, and a full batch is counted at once | The rounds only bound the cost of ordinary churn. |
+| A voter matches a sketch against all of its versions, and else returns its own | Rosters that are several batches apart cost one or two queries instead of their pages. A crafted sketch costs the voter up to 2,100 hashes. |
+| `SortedIndex`, whose copies share chunks, under rosters and tables | A change copies its chunks and 16 bytes per other chunk, and hashes only its pages. |
+| `SuspectSet` keeps its counts per table | Thresholds cost a tick no lookup per suspect. |
+
+The time between two failed probes had no bound, although the member distrusted its polls for only 60 s after an outage. Both now follow from one **probe gap**. `SilenceModelTest` searches all orders of
+outages, probes and polls, and each of its 4 rules has a counterexample when it is left out. The cost is that a floodfill whose polls fail answers for 60 s instead of 120 s, for 8.5 minutes after an outage among 2,500.
+Two outages that meet both probes still remove a member that has never stopped, and that took three before.
+
+## Results
+
+| Scenario | Before | Now |
+|---|---|---|
+| `loss-2500.toml`: removal, 50%; 99%; last | 60% after 300 s | 150; 187; 205 s |
+| Distinct tables, and floodfills that could not save | Nearly one each; 24% | At most 14; none |
+| `removal-storm.toml`: removal, 50%; 99%; last | 113; 126; 142 s | 97; 125; 185 s |
+| Queries sent; served | 6.1; 3.6 million | 5.8; 4.1 million. **The target of 4 million sent is missed.** |
+| `churn-10000.toml` | Not run | No failed call or violation; removal 88; 103; 105 s |
+| `churn-2500.toml` | No failed call or violation | Not run again |
+
+In `loss-2500.toml`, 91 of 5,222 lookups and 139 of 272 publishes still fail, without a violation, and they go on failing after the removals. So many dead replicas leave some keys without a quorum.
+The storm's first transmissions are 2.0 million for counts, 1.4 for probes of suspects, 0.8 for gossip and 0.7 for the census. Its 8 failed publishes were not traced, and no lookup fails.
+
+A temporary benchmark replaced 4 members per change, and timed the roster, the table, an endpoint test and a range:
+
+| Floodfills | 2,500 | 10,000 | 25,000 |
+|---|---|---|---|
+| Time per change, before; now | 3.4; 0.24 ms | 12; 0.5 ms | 27; 0.75 ms |
+| 18 further write tables, before; now | 2.7; 0.4 MB | 10.6; 0.5 MB | 28; 0.7 MB |
+
+The earlier figures omit each table's lazily built set of keys. The time still grows with the table, by the chunk list and the manifest.
+
+The parts were not measured one by one, except as follows.
+
+## What failed, and wrong guesses
+
+- **Holding each member for a limited time** released those of ordinary churn at different moments on each floodfill, and each release started a count: 11 queries a second for 40 s, and 169 tables. One hold for all gave 18 tables.
+- **Retransmissions of counts never happened under load,** because waiting requests kept the bucket full. They may now use a quarter of the polls' reserve. With that and the next two items, 5 batches took about 80 s instead of 100 s.
+- **A probe gap of one probe per member** was too short, since the table shrinks while the last batches wait (calculated). It is twice that.
+- **All floodfills verified the same reports first** once suspects were sorted by position. The order is random again. That was not why 1 in 20 runs of `LargeTableTest` with 120 of 200 crashed cut off a floodfill for up to 3 s.
+  Its census then needs most of the population, and now draws without repeats. The rate was not measured again.
+- **Sketches of position ranges** would take about 15 queries for 300 adjacent removals, against 28 for their pages (calculated), so they were not built.
+
+## What remains
+
+- Floodfills idle for 25 s after the discovery, until the last member has been silent for 30 s. Verifying the second half of the reports in the order of positions would hide that.
+- A request holds 100 positions. Shorter ones would save half of the counts, but colliding prefixes could block a removal.
+- The simulator's profile is now flat. A membership query costs about 100 µs of one core, so `loss-10000.toml` needs hours of processor time. **It was not run.**
+- The stalled removals on saturated real machines were not reproduced. At 4 queries a second, the former probes and counts of 250 members took over 250 s, and the present ones take about 140 s (calculated).
