@@ -26,15 +26,19 @@ class AdmissionLimitTest {
         MembershipCluster cluster = MembershipCluster.start(20, 80);
         cluster.getRouters(20, 100).forEach(MembershipRouter::optIn);
 
+        assertEstablishmentIsPaced(cluster, 100);
+    }
+
+    private static void assertEstablishmentIsPaced(MembershipCluster cluster, int expectedSize) {
         MembershipRouter observer = cluster.getRouter(0);
-        for (int slot = 0, size = 20; size < 100; slot++) {
+        for (int slot = 0, size = observer.getFloodfills().size(); size < expectedSize; slot++) {
             assertThat(slot).as("slots until all are established").isLessThan(35);
             cluster.advanceTime(SlotSchedule.SLOT_MILLIS);
             assertThat(observer.getFloodfills().size() - size).isBetween(0, MAX_COUNT_PER_SLOT);
             size = observer.getFloodfills().size();
         }
 
-        cluster.waitForAgreement(100, SlotSchedule.MAX_VIEW_LAG_MILLIS);
+        cluster.waitForAgreement(expectedSize, SlotSchedule.MAX_VIEW_LAG_MILLIS);
     }
 
     @Test
@@ -67,6 +71,27 @@ class AdmissionLimitTest {
 
         cluster.waitForAgreement(100, 3 * RETURN_MILLIS);
         assertThat(cluster.getRouter(0).getFloodfills()).isEqualTo(entries);
+    }
+
+    /** Successors copy records from a removed replica only when its contact is proven (bug 720). */
+    @Test
+    void returnedMembersAreProvenWithoutWaitingForASlot() {
+        MembershipCluster cluster = MembershipCluster.start(100, 0);
+        List<MembershipRouter> remaining = cluster.getRouters(0, 30);
+        List<MembershipRouter> returning = cluster.getRouters(30, 100);
+        returning.forEach(router -> router.getMembership().optOut());
+        cluster.waitForAgreement(30, 600_000);
+
+        returning.forEach(MembershipRouter::optIn);
+
+        cluster.waitUntil(
+                () -> remaining.stream()
+                        .allMatch(floodfill -> returning.stream()
+                                .map(MembershipRouter::getContact)
+                                .allMatch(contact -> contact.equals(
+                                        floodfill.getMembership().findCandidate(contact.getPosition())))),
+                SlotSchedule.GOSSIP_MILLIS);
+        assertEstablishmentIsPaced(cluster, 100);
     }
 
     @ParameterizedTest(name = "IPv{0}")

@@ -102,7 +102,7 @@ public final class AdmissionControl {
 
     private void addCandidate(Announcement announcement) {
         Member member = announcement.member();
-        if (candidates.canWinSlot(member)
+        if (!candidates.isDeferred(member, false)
                 && candidates.hasCapacityFor(member)
                 && candidates.hasPrefixCapacityFor(member)) {
             candidates.addCandidate(announcement);
@@ -119,9 +119,7 @@ public final class AdmissionControl {
         if (verdict != AdmissionVerdict.PROBING) {
             return verdict;
         }
-        // Gossip is exempt from the prediction, on which floodfills may differ.
-        if ((source != null && !candidates.isLikelyToWinSlot(announcement.member()))
-                || !candidates.canWinSlot(announcement.member())) {
+        if (candidates.isDeferred(announcement.member(), source != null)) {
             return AdmissionVerdict.DEFERRED;
         }
         if (!hasProbeSlot(source) || !candidates.hasCapacityFor(announcement.member())) {

@@ -47,12 +47,17 @@ public final class CandidateRegistry {
     private static final class Candidate {
         final Announcement announcement;
         final long admissionMillis;
+
+        /** Whether it was admitted as {@link CandidateRegistry#isFirstReturn a first return}, so that it is gossiped without a slot. */
+        final boolean firstReturn;
+
         long replyMillis;
         long probeMillis;
         int failureCount;
         State state = State.WAITING;
 
-        Candidate(Announcement announcement, long admissionMillis) {
+        Candidate(Announcement announcement, long admissionMillis, boolean firstReturn) {
+            this.firstReturn = firstReturn;
             this.announcement = announcement;
             this.admissionMillis = admissionMillis;
             replyMillis = admissionMillis;
@@ -96,14 +101,20 @@ public final class CandidateRegistry {
         long admissionMillis = context.getMonotonicMillis() - MAX_LISTING_SILENCE_MILLIS;
         for (Announcement announcement : store.load(
                 MembershipStore.RowKind.CANDIDATE, bytes -> Announcement.decode(context.getCrypto(), bytes))) {
-            indexCandidate(new Candidate(announcement, admissionMillis));
+            indexCandidate(new Candidate(announcement, admissionMillis, false));
         }
     }
 
     /** A full registry refuses newcomers instead of evicting, or a flood could reset every honest probation. */
     boolean hasCapacityFor(Member member) {
         Candidate previous = byPosition.get(member.getPosition());
-        return previous == null ? byPosition.size() < MAX_COUNT : !isRecent(previous);
+        if (previous == null) {
+            return byPosition.size() < MAX_COUNT;
+        }
+        return !isRecent(previous)
+                || (previous.firstReturn
+                        && !holdsSlot(previous.getMember())
+                        && member.activationMillis() > previous.getMember().activationMillis());
     }
 
     boolean hasPrefixCapacityFor(Member member) {
@@ -127,17 +138,33 @@ public final class CandidateRegistry {
         return isListed(member) || lottery.isWinner(member.activationMillis(), member.getPosition());
     }
 
-    boolean canWinSlot(Member member) {
-        return isListed(member) || lottery.canWin(createTicket(member));
+    /** Returns whether the lottery defers {@code member} before its probe. Gossip is exempt from the prediction, on which floodfills may differ. */
+    boolean isDeferred(Member member, boolean usePrediction) {
+        if (holdsSlot(member) || isFirstReturn(member)) {
+            return false;
+        }
+        SlotLottery.Ticket ticket = createTicket(member);
+        return (usePrediction && !lottery.isLikelyToWin(ticket)) || !lottery.canWin(ticket);
     }
 
-    boolean isLikelyToWinSlot(Member member) {
-        return holdsSlot(member) || lottery.isLikelyToWin(createTicket(member));
+    /**
+     * Returns whether {@code member} was removed, claims its former age, and is not yet a candidate. Its successors may need its records
+     * (R7), so only its listing waits for a slot. That costs one probe per removal.
+     */
+    private boolean isFirstReturn(Member member) {
+        Member former = formerMembers.findMember(member.getPosition());
+        return former != null
+                && former.getKey().equals(member.getKey())
+                && former.getOptInMillis() == member.getOptInMillis()
+                && !AdmissionPolicy.isOptInRecent(context, member)
+                && !byPosition.containsKey(member.getPosition())
+                && local.getRoster().findMember(member.getKey()) == null;
     }
 
     void addCandidate(Announcement verified) {
         Announcement announcement = context.cache().internAnnouncement(context.getCrypto(), verified);
-        Candidate candidate = new Candidate(announcement, context.getMonotonicMillis());
+        Candidate candidate =
+                new Candidate(announcement, context.getMonotonicMillis(), isFirstReturn(announcement.member()));
         indexCandidate(candidate);
         recentCandidates.put(announcement.memberId(), candidate);
         store.put(MembershipStore.RowKind.CANDIDATE, announcement.member().getPosition(), announcement.encoding());
@@ -161,7 +188,7 @@ public final class CandidateRegistry {
                 .values()
                 .removeIf(candidate -> nowMillis - candidate.admissionMillis > 2 * GOSSIP_DURATION_MILLIS);
         return recentCandidates.values().stream()
-                .filter(candidate -> isRecent(candidate) && holdsSlot(candidate.getMember()))
+                .filter(candidate -> isRecent(candidate) && (candidate.firstReturn || holdsSlot(candidate.getMember())))
                 .map(candidate -> candidate.announcement.memberId())
                 .toList();
     }
