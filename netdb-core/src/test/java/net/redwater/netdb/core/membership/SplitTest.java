@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -92,6 +93,24 @@ class SplitTest {
         floodfills.forEach(MembershipRouter::restart);
 
         cluster.waitUntilAll(router -> !router.getMembership().isRemovalUnsettled(), 7000);
+    }
+
+    /** For 30 s after a pause, only a count renews the lease (bug 721). */
+    @Test
+    void floodfillsThatResumeJustBeforeTheSecondHalfOfTheirLeasesKeepAcknowledging() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        cluster.advanceTime(60_000);
+        List<MembershipRouter> paused = cluster.getRouters(0, 4);
+        paused.forEach(MembershipRouter::pause);
+        cluster.advanceTime(MembershipCluster.PARAMETERS.getRetentionMillis(RecordType.SERVICE) / 2 - 10_000);
+
+        paused.forEach(MembershipRouter::resume);
+
+        cluster.advanceTime(7000);
+        cluster.assertThroughout(
+                30_000,
+                router ->
+                        assertThat(router.getMembership().isRemovalUnsettled()).isFalse());
     }
 
     @Test

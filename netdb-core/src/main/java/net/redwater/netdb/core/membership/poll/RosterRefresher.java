@@ -390,16 +390,16 @@ public final class RosterRefresher {
         }
     }
 
-    /** A floodfill that returns from an outage must not wait for its own probes before it acknowledges stores again. */
-    private void renewReadOnlyLease() {
-        if (lease.getState() == MajorityLease.State.READ_ONLY
+    /** A floodfill that returns from an outage must not wait for its own probes to keep acknowledging stores. */
+    private void renewLeaseIfDue() {
+        if (lease.isRenewalDue()
                 && context.getMonotonicMillis() >= nextRenewalMillis
                 && local.getRoster().findMember(context.getOwnPosition()) != null) {
             nextRenewalMillis = Long.MAX_VALUE;
             FloodfillTable table = splitState.getCommonTable(local.getRoster());
             countHalf(table, reached -> {
                 nextRenewalMillis = context.getMonotonicMillis() + QuorumProbe.getRepeatDelayMillis(table);
-                if (reached) {
+                if (reached && !lease.isExpired()) {
                     lease.renewLease();
                 }
             });
@@ -450,7 +450,7 @@ public final class RosterRefresher {
         scheduleNextPoll(result, wide, wasIsolated && state == State.CONNECTED);
         resultListener.accept(result);
         if (!latestPollFailed) {
-            renewReadOnlyLease();
+            renewLeaseIfDue();
         }
     }
 

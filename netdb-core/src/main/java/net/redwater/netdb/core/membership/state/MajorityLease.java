@@ -27,6 +27,9 @@ public final class MajorityLease {
     /** A floodfill first renews the lease a write lag after its start, and must not be read-only by then. */
     private static final long MIN_DURATION_MILLIS = 2 * (SlotSchedule.MAX_WRITE_LAG_MILLIS + SlotSchedule.SLOT_MILLIS);
 
+    /** A poll interval with its retries, and the duration of a count. */
+    private static final long RENEWAL_LEAD_MILLIS = SlotSchedule.MAX_WRITE_LAG_MILLIS + SlotSchedule.SLOT_MILLIS / 2;
+
     /** The value of {@code renewalMonotonicMillis} while only {@code savedWallMillis} dates the contact, which an earlier process had. */
     private static final long INHERITED = Long.MIN_VALUE;
 
@@ -70,11 +73,13 @@ public final class MajorityLease {
     }
 
     public State getState() {
-        return State.fromAge(
-                context.getParameters(),
-                renewalMonotonicMillis == INHERITED
-                        ? getSavedAgeMillis()
-                        : context.getMonotonicMillis() - renewalMonotonicMillis);
+        return State.fromAge(context.getParameters(), getAgeMillis());
+    }
+
+    /** Returns whether the lease is read-only, or may become so before the next poll. */
+    public boolean isRenewalDue() {
+        return !isExpired()
+                && State.fromAge(context.getParameters(), getAgeMillis() + RENEWAL_LEAD_MILLIS) != State.HELD;
     }
 
     public boolean isExpired() {
@@ -87,6 +92,12 @@ public final class MajorityLease {
             savedWallMillis = context.getWallMillis();
             store.putTime(MembershipStore.RowKind.MAJORITY_CONTACT, savedWallMillis);
         }
+    }
+
+    private long getAgeMillis() {
+        return renewalMonotonicMillis == INHERITED
+                ? getSavedAgeMillis()
+                : context.getMonotonicMillis() - renewalMonotonicMillis;
     }
 
     private long getSavedAgeMillis() {
