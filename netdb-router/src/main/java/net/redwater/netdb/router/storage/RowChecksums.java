@@ -51,7 +51,7 @@ public final class RowChecksums {
     public static void repairRows(Path file, LossListener listener) throws IOException {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
-            if (!SqliteSchema.isCurrent(connection)) {
+            if (!SqliteSchema.hasChecksums(connection)) {
                 // The migration could not be written yet, so a missing checksum proves no damage.
                 return;
             }

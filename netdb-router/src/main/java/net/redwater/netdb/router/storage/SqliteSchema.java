@@ -16,7 +16,11 @@ final class SqliteSchema {
     /** The checksum of a row that has not been given one yet, as an SQL literal. A damaged row header can yield NULL, but not this. */
     static final String MISSING_CHECKSUM = "'missing'";
 
-    private static final int VERSION = 3;
+    /** Also rises with the format of the rows, since an earlier release would delete them as damaged. Version 4 has rows with terms. */
+    static final int VERSION = 4;
+
+    /** From this version on, a checksum that is NULL is damage. */
+    private static final int MIN_CHECKSUM_VERSION = 3;
 
     private static final String CREATE_TABLE = """
             CREATE TABLE IF NOT EXISTS entries (
@@ -98,10 +102,12 @@ final class SqliteSchema {
                 return;
             }
             Transactions.executeTransaction(statement::execute, () -> {
-                statement.execute(version == 1 ? "ALTER TABLE entries ADD COLUMN checksum INTEGER" : CREATE_TABLE);
-                // Records are verified by their signatures, and rewriting them could double the file.
-                statement.execute("UPDATE entries SET checksum = " + MISSING_CHECKSUM
-                        + " WHERE checksum IS NULL AND table_name != '" + Storage.Table.RECORDS + "'");
+                if (version < MIN_CHECKSUM_VERSION) {
+                    statement.execute(version == 1 ? "ALTER TABLE entries ADD COLUMN checksum INTEGER" : CREATE_TABLE);
+                    // Records are verified by their signatures, and rewriting them could double the file.
+                    statement.execute("UPDATE entries SET checksum = " + MISSING_CHECKSUM
+                            + " WHERE checksum IS NULL AND table_name != '" + Storage.Table.RECORDS + "'");
+                }
                 statement.execute("PRAGMA user_version = " + VERSION);
             });
         }
@@ -112,8 +118,8 @@ final class SqliteSchema {
         return WRITE_FAILURE_CODES.contains(exception.getErrorCode());
     }
 
-    static boolean isCurrent(Connection connection) throws SQLException {
-        return readVersion(connection) == VERSION;
+    static boolean hasChecksums(Connection connection) throws SQLException {
+        return readVersion(connection) >= MIN_CHECKSUM_VERSION;
     }
 
     /** Returns whether the file is new, and its table could not be created yet. */

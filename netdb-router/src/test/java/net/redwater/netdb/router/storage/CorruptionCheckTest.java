@@ -70,7 +70,7 @@ class CorruptionCheckTest {
 
     @Test
     void keepsFileOfUnknownSchemaVersion() throws Exception {
-        WriteFault.executeSql(file, "PRAGMA user_version = 4");
+        WriteFault.executeSql(file, "PRAGMA user_version = " + (SqliteSchema.VERSION + 1));
         content = Files.readAllBytes(file);
 
         CorruptionCheck.renameIfCorrupt(file);

@@ -272,12 +272,12 @@ class SqliteDatabaseTest {
 
     @Test
     void refusesNewerSchemaAndForeignFile() throws Exception {
-        WriteFault.executeSql(file, "PRAGMA user_version = 4");
+        WriteFault.executeSql(file, "PRAGMA user_version = " + (SqliteSchema.VERSION + 1));
         Path foreignFile = Files.writeString(file.resolveSibling("text.db"), "text".repeat(100));
 
         assertThatThrownBy(() -> SqliteDatabase.open(file))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("schema version is 4");
+                .hasMessageContaining("schema version is " + (SqliteSchema.VERSION + 1));
         assertThatThrownBy(() -> SqliteDatabase.open(foreignFile))
                 .isInstanceOf(IOException.class)
                 .hasMessageStartingWith("cannot open " + foreignFile);

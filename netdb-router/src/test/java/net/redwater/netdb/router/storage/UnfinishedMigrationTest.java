@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -41,12 +42,34 @@ class UnfinishedMigrationTest {
 
         RowChecksums.repairRows(file, (namespace, tableName) -> {});
 
+        assertThat(loadValues(file)).as("values after the check of the rows").containsExactly("a", "b");
+    }
+
+    /** Releases of schema version 3 delete retirements with a term as damaged, so they must refuse the file (bug 710). */
+    @Test
+    void fileOfVersion3GetsAHigherVersionAndKeepsItsDamageDetectable() throws IOException, SQLException {
+        Path file = createVersion1File();
+        RowChecksums.repairRows(file, (namespace, tableName) -> {});
+        executeStatements(
+                file, "PRAGMA user_version = 3", "UPDATE entries SET checksum = NULL, value = x'63' WHERE key = x'02'");
+
+        RowChecksums.repairRows(file, (namespace, tableName) -> {});
+
+        assertThat(loadValues(file)).containsExactly("a");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+                Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("PRAGMA user_version")) {
+            assertThat(row.getInt(1)).isGreaterThan(3);
+        }
+    }
+
+    private static List<String> loadValues(Path file) throws IOException {
         List<String> values = new ArrayList<>();
         try (SqliteDatabase database = SqliteDatabase.open(file)) {
             database.createStorage(0, Runnable::run)
                     .load(Storage.Table.ROUTER_STATE, (key, value) -> values.add(DatabaseFiles.toText(value)));
         }
-        assertThat(values).as("values after the check of the rows").containsExactly("a", "b");
+        return values;
     }
 
     private Path createVersion1File() throws SQLException {
