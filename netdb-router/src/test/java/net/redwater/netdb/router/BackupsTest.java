@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,6 +172,30 @@ final class BackupsTest {
         assertThat(router.toFile().list())
                 .containsExactlyInAnyOrder(
                         "identity.key", "first-start", "api.token", "router.toml", "records.db", "router.lock");
+    }
+
+    /** Bug 711: {@code netdb join} would create the files that are missing, among them a new identity. */
+    @Test
+    void interruptedRestorePreventsAStartUntilItIsRepeated() throws IOException {
+        Path router = initializeRouter("router");
+        Path backup = directory.resolve("backup");
+        Backups.createBackup(router, backup);
+        // The deletion of a directory with a file fails, which ends the restore after its first change.
+        Path blockingFile = Files.createFile(
+                Files.createDirectory(router.resolve("records.db-wal")).resolve("file"));
+        assertThatThrownBy(() -> Backups.restoreBackup(backup, router)).isInstanceOf(DirectoryNotEmptyException.class);
+
+        assertThatThrownBy(() -> initializeRouter("router")).hasMessageContaining("run netdb restore again");
+        assertThatThrownBy(() -> Router.start(router)).hasMessageContaining("run netdb restore again");
+
+        Files.delete(blockingFile);
+        // A killed restore also leaves its staging directory.
+        Path stagingDirectory = Files.createDirectory(router.resolve("incomplete-restore"));
+        Files.writeString(stagingDirectory.resolve("state.db"), "service keys");
+        Backups.restoreBackup(backup, router);
+        initializeRouter("router");
+        assertThat(router.resolve("identity.key")).hasSameTextualContentAs(backup.resolve("identity.key"));
+        assertThat(stagingDirectory).doesNotExist();
     }
 
     private static List<String> dumpDatabase(Path file) throws SQLException {

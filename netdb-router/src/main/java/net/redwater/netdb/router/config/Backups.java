@@ -23,8 +23,10 @@ public final class Backups {
     private static final String RECORD_FILE = "records.db";
     private static final String STATE_FILE = "state.db";
 
-    /** In the order of their restoration. A router does not start without the last. */
-    private static final List<String> TEXT_FILES = List.of("identity.key", "api.token", "network.toml", "router.toml");
+    private static final String RESTORE_STAGING_DIRECTORY = "incomplete-restore";
+
+    /** The identity is copied last, so that {@link #restoreBackup} refuses the staging directory of a killed backup. */
+    private static final List<String> TEXT_FILES = List.of("api.token", "network.toml", "router.toml", "identity.key");
 
     private Backups() {}
 
@@ -39,7 +41,7 @@ public final class Backups {
         }
         Path parent = backupDirectory.toAbsolutePath().resolveSibling(".");
         PrivateFiles.createDirectories(parent);
-        try (StagingDirectory staging = new StagingDirectory(parent)) {
+        try (StagingDirectory staging = new StagingDirectory(Files.createTempDirectory(parent, "incomplete-backup-"))) {
             staging.copyRouter(dataDirectory);
             Files.move(staging.path, backupDirectory);
             PrivateFiles.syncDirectory(parent);
@@ -48,7 +50,7 @@ public final class Backups {
 
     /**
      * Restores a backup, or any copy of a data directory, into the stopped router's {@code dataDirectory}, which may be new. If it is
-     * interrupted, repeat it.
+     * interrupted after its first change, the router does not start until it has been repeated.
      *
      * @return the subdirectory with the settings and the {@code state.db} that were replaced, if there were any
      * @throws IOException if the router is running, {@code dataDirectory} has another identity, or the backup is unreadable; nothing is changed then
@@ -63,18 +65,19 @@ public final class Backups {
         }
         Closeable lock = target.acquireLock();
         try (lock;
-                StagingDirectory staging = new StagingDirectory(dataDirectory)) {
+                StagingDirectory staging =
+                        StagingDirectory.recreate(dataDirectory.resolve(RESTORE_STAGING_DIRECTORY))) {
             if (hasOtherIdentity(target, routerKey)) {
                 throw new IOException(dataDirectory + " belongs to another router than the backup, which is of "
                         + routerKey + "; restore it into a new directory");
             }
             staging.copyRouter(backupDirectory);
-            // The records go first, since they are complete only together with the state that is replaced below.
+            Path marker = target.getRestoreMarkerFile();
+            PrivateFiles.replaceFile(marker, "");
             target.deleteFirstStartMarker();
             for (String name : listDatabaseFiles(RECORD_FILE)) {
                 Files.deleteIfExists(dataDirectory.resolve(name));
             }
-            PrivateFiles.syncDirectory(dataDirectory);
             Optional<Path> replacedDirectory = moveReplacedFiles(dataDirectory, staging.path);
             for (String name : Stream.concat(Stream.of(RECORD_FILE, STATE_FILE), TEXT_FILES.stream())
                     .toList()) {
@@ -82,6 +85,8 @@ public final class Backups {
                     Files.move(staging.path.resolve(name), dataDirectory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 }
             }
+            PrivateFiles.syncDirectory(dataDirectory);
+            Files.delete(marker);
             PrivateFiles.syncDirectory(dataDirectory);
             return replacedDirectory;
         }
@@ -101,7 +106,7 @@ public final class Backups {
         List<String> names = new ArrayList<>(listDatabaseFiles(STATE_FILE));
         TEXT_FILES.stream()
                 .filter(name -> Files.exists(stagingDirectory.resolve(name)))
-                .forEach(name -> names.add(0, name));
+                .forEach(names::add);
         names.removeIf(name -> Files.notExists(dataDirectory.resolve(name)));
         if (names.isEmpty()) {
             return Optional.empty();
@@ -124,16 +129,18 @@ public final class Backups {
     private static final class StagingDirectory implements Closeable {
         final Path path;
 
-        StagingDirectory(Path parent) throws IOException {
-            path = Files.createTempDirectory(parent, "incomplete-backup-");
+        StagingDirectory(Path path) {
+            this.path = path;
+        }
+
+        /** Deletes the keys that a killed process has left in {@code path}. The caller must hold the lock of its parent. */
+        static StagingDirectory recreate(Path path) throws IOException {
+            new StagingDirectory(path).close();
+            PrivateFiles.createDirectories(path);
+            return new StagingDirectory(path);
         }
 
         void copyRouter(Path source) throws IOException {
-            for (String name : TEXT_FILES) {
-                if (Files.exists(source.resolve(name))) {
-                    PrivateFiles.createFile(path.resolve(name), Files.readAllBytes(source.resolve(name)));
-                }
-            }
             DataDirectory staged = new DataDirectory(path);
             if (Files.exists(source.resolve(STATE_FILE))) {
                 DatabaseCopy.copyRows(source.resolve(STATE_FILE), staged.prepareDatabaseFile(STATE_FILE), null);
@@ -143,6 +150,11 @@ public final class Backups {
                         source.resolve(RECORD_FILE),
                         staged.prepareDatabaseFile(RECORD_FILE),
                         Storage.Table.RETIREMENTS);
+            }
+            for (String name : TEXT_FILES) {
+                if (Files.exists(source.resolve(name))) {
+                    PrivateFiles.createFile(path.resolve(name), Files.readAllBytes(source.resolve(name)));
+                }
             }
         }
 

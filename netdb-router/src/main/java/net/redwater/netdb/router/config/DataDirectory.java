@@ -20,6 +20,7 @@ public final class DataDirectory {
     private static final String NETWORK_FILE = "network.toml";
     private static final String IDENTITY_FILE = "identity.key";
     private static final String FIRST_START_FILE = "first-start";
+    private static final String RESTORE_MARKER_FILE = "restore-in-progress";
     private static final String TOKEN_FILE = "api.token";
     private static final int TOKEN_BYTES = 32;
 
@@ -39,6 +40,7 @@ public final class DataDirectory {
 
     /** Creates the directory (mode 0700), the identity key with its first-start marker and the API token (0600), unless they exist. */
     public void createMissingSecrets() throws IOException {
+        requireFinishedRestore();
         PrivateFiles.createDirectories(path);
         if (Files.notExists(path.resolve(IDENTITY_FILE))) {
             SeedFile.ROUTER.createSeed(path.resolve(IDENTITY_FILE));
@@ -86,6 +88,7 @@ public final class DataDirectory {
     }
 
     public NetworkDefinition readNetwork() throws IOException {
+        requireFinishedRestore();
         if (Files.notExists(getNetworkFile())) {
             throw new IOException(path + " has not joined a network: it has no " + NETWORK_FILE);
         }
@@ -108,6 +111,11 @@ public final class DataDirectory {
         return token;
     }
 
+    /** Returns the file that exists while a restore replaces files, so that no router starts with a part of them. */
+    Path getRestoreMarkerFile() {
+        return path.resolve(RESTORE_MARKER_FILE);
+    }
+
     public Path getConfigFile() {
         return path.resolve(CONFIG_FILE);
     }
@@ -123,6 +131,12 @@ public final class DataDirectory {
             PrivateFiles.createFile(file, "");
         }
         return file;
+    }
+
+    private void requireFinishedRestore() throws IOException {
+        if (Files.exists(getRestoreMarkerFile())) {
+            throw new IOException("the restore of " + path + " has not finished; run netdb restore again");
+        }
     }
 
     private Path requireFile(String fileName) throws IOException {
