@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.attestation.ProxyRanking;
+import net.redwater.netdb.core.client.AttemptScheduler;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
@@ -38,7 +39,11 @@ class ProxyRangeTest extends ProxyTestBase {
         overrideHandlers(ranking.subList(0, 40), RequestType.PROXY, request -> request.announceAttachment(2000));
 
         for (int index = 0; index < 5; index++) {
+            long startMillis = fixture.getWallMillis();
             OperationResult result = lookup(client);
+            if (fixture.getWallMillis() - startMillis < AttemptScheduler.OPERATION_TIMEOUT_MILLIS) {
+                assertFound(result, 1);
+            }
             // A timeout is BUSY if the replicas' refusal was the last response.
             assertThat(result)
                     .as("result before the timeout")
