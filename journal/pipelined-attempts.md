@@ -69,3 +69,15 @@ Ending such lookups early by default would turn a short outage into failures, so
 
 With 22% of 450 routers crashed, the lookups that failed after the removals were those of the regions that had no read before. Their successors answer `NOT_READY`, because they have no source (R7).
 That fits the lasting 0.2 to 0.3% on real machines, which we did not trace there. These lookups keep their ordinary retries, since `NOT_READY` usually ends within seconds.
+
+## Review
+
+The early last known record was checked on a devnet in which 3 of 5 floodfills were killed, and the other 2 had missed an update, a withdrawal and the removal of a client.
+
+| Caller | Result |
+|---|---|
+| An identity that had seen the update, the withdrawal or its own removal | `UNAVAILABLE` without a record, at the deadline |
+| Another identity of the same router, at the same time | `UNAVAILABLE` with the older record, unconfirmed. For the removed client that is the version from before its removal. |
+| A removed client, or one without a key, if the survivors have the new list; a missing key | `UNAVAILABLE` without a record, at the deadline |
+
+On shared cores the Java API took 0.7 to 2.7 s in 9 of 10 calls, HTTP 0.8 to 2.8 s in 5, and the command 2.0 to 2.6 s in 4, against 9.3 s without the option. The tenth Java call, the first after the kill, took 6.8 s.

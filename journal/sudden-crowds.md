@@ -71,3 +71,19 @@ All floodfills had the notice. We did not trace it, and did not run the earlier 
 poll interval, and the poll has 10. They are outside the floodfills' query budget, whose burst is smaller than one push. An attacker who uses up the limit restores the old spread of the list.
 
 That is one reason why answers still name new hot keys. The other is a gradual ramp, which raises no alarm, and under which 60,000 routers [collapsed](hedges.md) with polls alone.
+
+## Review
+
+Two ways were found to list a key for one router alone, after which the route of a lookup identifies that router. Both need an observer of its link, who sees whom it polls. `HotKeyPushTest` reproduces them.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| 730 | A floodfill kept one secret per source. A poll with the router's source and another session key was answered with the router's secret, so the observer could forge all 5 voters' pushes. | One secret per source and session. A replay still changes nothing. |
+| 731 | Any floodfill could send the voters a crowd's notice that expired before their copies arrived. 4 of 60 floodfills and 1 of 10 routers listed the key. | Each floodfill forwards a notice of its own, for one signature per crowd. |
+
+A witness's notice cannot be signed again, so a hostile witness of the key keeps the second way, as before; the threat model now says so. Listing a key only after several random peers have
+accepted it would close that too. We did not build it, because it adds a round trip to a push that takes 450 ms. The rate limit has a similar boundary, but the attacker must begin 20 s before it, and
+the router changes its voters within 25 s (not tested).
+
+On loopback sockets, 160 routers took a step from 200 to 1,600 lookups a second, 90% of them for one key. All 80 floodfills accepted one report, and none of 14,552 lookups failed.
+The cores were shared, so its latencies mean nothing.

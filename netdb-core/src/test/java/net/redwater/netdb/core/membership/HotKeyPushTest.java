@@ -3,11 +3,17 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.hotkey.HotKeyNotice;
 import net.redwater.netdb.core.membership.hotkey.HotKeyPush;
+import net.redwater.netdb.core.membership.poll.Vote;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.testing.Datagram;
@@ -127,6 +133,67 @@ class HotKeyPushTest {
         assertThat(getProxyCount(target)).isEqualTo(CROWD_PROXY_COUNT);
     }
 
+    /** Bug 730. A request through the router's channel has its source and a new session key, as an observer's spoofed one does. */
+    @Test
+    void pollWithARoutersSourceNeitherRevealsNorInvalidatesItsSecret() {
+        Map<Contact, Long> secretsByVoter = new LinkedHashMap<>();
+        captureNextPoll()
+                .forEach((voter, payload) -> router.getChannel()
+                        .send(
+                                Request.createSingle(voter, payload, 1000),
+                                response -> secretsByVoter.put(
+                                        voter,
+                                        Vote.decode(response.replies().get(0).payload())
+                                                .pushSecret())));
+        cluster.advanceTime(300);
+        assertThat(secretsByVoter).hasSizeGreaterThanOrEqualTo(5);
+
+        int entry = (int) (KEY.position() >>> Integer.SIZE);
+        secretsByVoter.forEach((voter, secret) -> router.getMembership()
+                .handleHotKeyPush(
+                        voter.endpoint(),
+                        HotKeyPush.create(cluster.getNetwork().getCrypto(), secret, entry)
+                                .encode()));
+        assertThat(getProxyCount(router)).isZero();
+
+        founders.forEach(founder -> founder.getMembership().reportCrowd(KEY));
+        cluster.advanceTime(300);
+        assertThat(getProxyCount(router)).isEqualTo(CROWD_PROXY_COUNT);
+    }
+
+    /** Bug 731. The time of the notice rises until the voters accept it, when it is too old for the peers to which they send it. */
+    @Test
+    void reportThatExpiresAtOneRoutersVotersStillReachesTheOtherRouters() {
+        Set<Contact> voters = captureNextPoll().keySet();
+        long maxAgeMillis = MembershipCluster.PARAMETERS.maxClockSkewMillis() + 60_000;
+
+        for (long ageMillis = maxAgeMillis; pushes.isEmpty() && ageMillis > maxAgeMillis - 100; ageMillis--) {
+            sendCrowdNotice(founders.get(0), KEY, cluster.getWallMillis() - ageMillis, voters);
+            cluster.advanceTime(100);
+        }
+        cluster.advanceTime(1000);
+
+        assertThat(countRoutersThatList(CROWD_PROXY_COUNT)).isGreaterThanOrEqualTo(9);
+    }
+
+    /** Advances to just after the next poll of {@link #router}, and returns its payloads by voter. */
+    private Map<Contact, byte[]> captureNextPoll() {
+        Map<Contact, byte[]> payloadsByVoter = new LinkedHashMap<>();
+        founders.forEach(founder -> founder.observeRequests(
+                poll -> {
+                    if (poll.getSource().equals(router.getContact().endpoint())) {
+                        payloadsByVoter.put(founder.getContact(), poll.getPayload());
+                    }
+                },
+                MembershipMessage.POLL));
+        for (long elapsedMillis = 0; payloadsByVoter.isEmpty() && elapsedMillis < POLL_MILLIS; elapsedMillis += 100) {
+            cluster.advanceTime(100);
+        }
+        cluster.advanceTime(1000);
+        founders.forEach(MembershipRouter::restoreHandler);
+        return payloadsByVoter;
+    }
+
     private long countRoutersThatList(int proxyCount) {
         return plainRouters.stream()
                 .filter(plainRouter -> getProxyCount(plainRouter) == proxyCount)
@@ -138,15 +205,24 @@ class HotKeyPushTest {
     }
 
     private void sendCrowdNotice(MembershipRouter signer, RoutingKey key) {
+        sendCrowdNotice(
+                signer,
+                key,
+                cluster.getWallMillis(),
+                founders.stream().map(MembershipRouter::getContact).toList());
+    }
+
+    private void sendCrowdNotice(
+            MembershipRouter signer, RoutingKey key, long wallMillis, Collection<Contact> targets) {
         HotKeyNotice notice = HotKeyNotice.sign(
                 cluster.getNetwork().getCrypto(),
                 MembershipCluster.PARAMETERS.networkId(),
                 signer.getIdentity().signingKeyPair(),
                 key.position(),
                 HotKeyNotice.CROWD,
-                cluster.getWallMillis());
-        for (MembershipRouter founder : founders) {
-            router.getChannel().send(Request.createSingle(founder.getContact(), notice.encode(), 1000), response -> {});
+                wallMillis);
+        for (Contact target : targets) {
+            router.getChannel().send(Request.createSingle(target, notice.encode(), 1000), response -> {});
         }
     }
 }

@@ -17,7 +17,6 @@ import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.ByteReader;
-import net.redwater.netdb.core.wire.Endpoint;
 
 /**
  * The hot keys for which a floodfill votes. It passes each notice that is news to it on to a few random floodfills, so a notice
@@ -118,9 +117,9 @@ public final class HotKeyRegistry {
         return new HotKeyList(levels);
     }
 
-    /** Registers the router that polls from {@code source} for pushes, and returns the secret for its vote. */
-    public long addSubscriber(Endpoint source) {
-        return subscribers.addSubscriber(source);
+    /** Registers the router that has sent {@code poll} for pushes, and returns the secret for its vote. */
+    public long addSubscriber(IncomingRequest poll) {
+        return subscribers.addSubscriber(poll);
     }
 
     /** Announces that {@code routingKey} needs {@code proxyCount} proxies, if that is news and this floodfill is its witness. */
@@ -151,7 +150,10 @@ public final class HotKeyRegistry {
             if (maySign(signerKey, notice.position(), notice.level())
                     && notice.isAuthentic(
                             context.getCrypto(), context.getParameters().networkId())) {
-                addNotice(signerKey, notice);
+                // Forwarded as it is, a notice that is about to expire would reach only its signer's choice of voters
+                // (bug 731).
+                boolean isCrowd = notice.level() == HotKeyNotice.CROWD;
+                addNotice(signerKey, isCrowd ? createNotice(notice.position(), HotKeyNotice.CROWD) : notice);
             }
         }
         request.reply(MembershipMessage.EMPTY_PAYLOAD, null);
@@ -160,16 +162,18 @@ public final class HotKeyRegistry {
     private void signNotice(long position, int noticeLevel) {
         RecordKey ownKey = context.identity().key();
         if (maySign(ownKey, position, noticeLevel)) {
-            addNotice(
-                    ownKey,
-                    HotKeyNotice.sign(
-                            context.getCrypto(),
-                            context.getParameters().networkId(),
-                            context.identity().signingKeyPair(),
-                            position,
-                            noticeLevel,
-                            context.getWallMillis()));
+            addNotice(ownKey, createNotice(position, noticeLevel));
         }
+    }
+
+    private HotKeyNotice createNotice(long position, int noticeLevel) {
+        return HotKeyNotice.sign(
+                context.getCrypto(),
+                context.getParameters().networkId(),
+                context.identity().signingKeyPair(),
+                position,
+                noticeLevel,
+                context.getWallMillis());
     }
 
     private boolean isNews(long position, int level, long renewalMillis, long correctionMillis) {

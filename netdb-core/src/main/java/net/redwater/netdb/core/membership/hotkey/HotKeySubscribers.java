@@ -1,7 +1,9 @@
 package net.redwater.netdb.core.membership.hotkey;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 import net.redwater.netdb.core.collection.BoundedMap;
+import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.Endpoint;
 
@@ -16,6 +18,9 @@ final class HotKeySubscribers {
     /** A router has polled other floodfills by then. */
     private static final long RETENTION_MILLIS = 30_000;
 
+    /** The source alone identifies no router: an observer of its link can spoof a poll, and read the reply (bug 730). */
+    private record Session(Endpoint source, ByteBuffer sessionKey) {}
+
     private static final class Subscriber {
         final long pushSecret;
         final long polledAtMillis;
@@ -28,17 +33,18 @@ final class HotKeySubscribers {
     }
 
     private final Environment environment;
-    private final Map<Endpoint, Subscriber> subscribers = new BoundedMap<>(MAX_COUNT);
+    private final Map<Session, Subscriber> subscribers = new BoundedMap<>(MAX_COUNT);
 
     HotKeySubscribers(Environment environment) {
         this.environment = environment;
     }
 
-    /** Returns the secret for the vote. A further poll keeps it, so that a spoofed one cannot invalidate a router's pushes. */
-    long addSubscriber(Endpoint source) {
-        Subscriber previous = subscribers.remove(source);
+    /** Returns the secret for the vote. A further poll of the same session keeps it, so that a replay cannot invalidate a router's pushes. */
+    long addSubscriber(IncomingRequest poll) {
+        Session session = new Session(poll.getSource(), ByteBuffer.wrap(poll.getSessionKey()));
+        Subscriber previous = subscribers.remove(session);
         long pushSecret = previous == null ? environment.random().nextLong() : previous.pushSecret;
-        subscribers.put(source, new Subscriber(pushSecret, environment.clock().getMonotonicMillis()));
+        subscribers.put(session, new Subscriber(pushSecret, environment.clock().getMonotonicMillis()));
         return pushSecret;
     }
 
@@ -46,13 +52,13 @@ final class HotKeySubscribers {
     void pushEntry(int entry) {
         long nowMillis = environment.clock().getMonotonicMillis();
         subscribers.values().removeIf(subscriber -> nowMillis - subscriber.polledAtMillis >= RETENTION_MILLIS);
-        subscribers.forEach((endpoint, subscriber) -> {
+        subscribers.forEach((session, subscriber) -> {
             if (subscriber.pushCount < MAX_PUSHES_PER_POLL) {
                 subscriber.pushCount++;
                 environment
                         .transport()
                         .send(
-                                endpoint,
+                                session.source(),
                                 HotKeyPush.create(environment.crypto(), subscriber.pushSecret, entry)
                                         .encode());
             }

@@ -105,7 +105,7 @@ public final class RosterServer {
                 roster.getPageCount(),
                 baseIndex,
                 hotKeys.getList(),
-                hotKeys.addSubscriber(request.getSource()),
+                hotKeys.addSubscriber(request),
                 local.isDegraded(),
                 memory != GrowthMemory.RECOVERED && local.mayAwaitLaterMembers(),
                 memory,
