@@ -45,3 +45,10 @@ The slowest 1% of hot keys is now below that of other keys in this scenario, 1,5
 first one never learned: a test counted 3 lies in every lookup. Now the tunnel that delivered no valid answer loses the choice.
 
 Keys with fewer than 4 proxies, such as that of `peak.toml`, are unchanged, because added load on barely hot keys has [caused collapses](lookup-tail.md#seed-11).
+
+## Dead witnesses
+
+**Open (bug 732).** Among 400 routers and 100 floodfills with seed 1, 80% of 900 lookups a second ask for one key, and its 4 closest seniors crash at 12 s of 27. The p99 is 8,520 ms, and 1 of 24,193 lookups
+fails inside promise 1. Each batch awaits the witnesses until its timeout and gives only the weakest read, which needs 4 tunnels. Further attempts are 4.4 s of the slowest 1%, and the wait at the origin 1.7 s.
+
+A proxy could stop awaiting the witnesses, as it does for a failing closest group. That was not built: saturated witnesses are silent too, and each weak answer costs 4 attempts, so it needs the surge scenarios first.
