@@ -28,7 +28,23 @@ On router processes, with 6 restored floodfills and one later member, 72 of 80 l
 
 A restart costs one request from each peer that probes the floodfill before that has asked it for its token. A peer that begins to refuse costs one request to every other. No format changes.
 
-**What stays open.**
+## With an electorate
+
+Restored floodfills now need only be most of the [voters](electorate.md). If over two thirds of those are down, all others are cut off, and then follow the restored ones.
+Seeds 39200090, 39300671, 39301082, 39301151 and 39301883, which were selected because they fail, with 4 salts each:
+
+| Version | Failed runs of 20 | With `save_quorum` | Note |
+|---|---|---|---|
+| `957d2c6a` | 0 | 0 | |
+| With the electorate | 9 | 4 | |
+| Founders restore a later backup if their roster lacks any of its members, not only a split | 2 | 1 | Not kept |
+
+The last row passed `volunteerStaysListedAfterARestoreToBeforeItsAdmission` in 10 of 10 runs, and about 200 seeds of `ERASED_FOUNDERS` had no failure by this bug. But
+`volunteerThatARestoreHasDroppedProvesItWhenItReturns` gave false `NOT_FOUND`s with 1 of 3 salts. The likely cause is that one holder reaches the founders seconds apart, so that they catch up from each other in two rounds.
+It also failed up to 80% more lookups. The rule is worth another try once readiness can be revoked.
+
+## What stays open
+
 
 | Part | Why | Test that is expected to fail |
 |---|---|---|

@@ -52,6 +52,18 @@ or thousands could keep their ages by taking turns. Placement and stored rosters
 
 The price is that a full prefix refuses honest volunteers too, and members that move there. It is 104 floodfills of 2,500.
 
+## An independent check
+
+One run each, among 16 founders:
+
+| Check | Result |
+|---|---|
+| 80 volunteers join at once, with a probation of 150 s | All are established after 220 s. |
+| They are removed behind a partition, and return together | All are back after 120 s, with their ages. The checker's `SlotContention` allows 105 s more than the usual 75 to 90 s. |
+| 30 members of one prefix, above its limit, restart, are removed and return | All are back after 269 s, 8 at a time, with their ages. |
+| Volunteers miss their listing during a split | **Bug 701, fixed.** The early check of an admission gave the obsolete entry to the other side, which then refused its replacement for 30 s. `AdmissionAfterSplitTest` failed with 10 of 10 salts. Letting floodfills replace such an entry at once did not help, because the mixed verdicts also delayed the volunteer's poll. |
+| A volunteer's prefix or slot is full | Its status said nothing. It now has a problem that names the limit, from the fifth refusal on. |
+
 ## What is left
 
 - The candidate limit is 49,152. Over 6,144 prefixes can still fill it. Fewer winners as it fills, with an expiry for candidates that keep postponing, would end that.

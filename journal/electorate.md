@@ -76,6 +76,14 @@ Two new routers joined in between, kept the table of 6 for 12 and 15 s, and coun
 They now vote *awaits backups* for that time, which only a new router heeds. Voting *erased* instead was tried first, and delayed routers that follow a recovery or the departure of all later members.
 Founders with a recovery are exempt, so that it takes effect at once. Founders whose backups list a later member are [bug 257](bug-257-restore-drops-later-members.md), which stays open.
 
+## An independent check
+
+| Check | Result |
+|---|---|
+| 16 founders, which are all voters and seeds, leave or move after 30 members have joined | **Bug 700, fixed.** Wide polls asked only the old voters, so some routers never got a table again. 4 of the 6 cases of `VoterDepartureTest` failed, and none on `957d2c6a`. The whole table now names the voters to ask, and decides nothing itself. |
+| 13 of 16 founders are restored to before a growth, in 18 or 19 floodfills plus 3 to 7 newcomers; or all 16, in 23 plus 7 | **[Bug 257](bug-257-restore-drops-later-members.md#with-an-electorate) is more frequent**, and open. |
+| 120 random schedules of three partitions, crashes, restarts and opt-outs, among 3 to 16 founders and 16 to 32 newcomers | In 3, a publisher's tables lacked a serving floodfill. In 2 of them publishers had just restarted or reconnected, and in 1 a member was listed as the split began. The protocol covers both by refusing stores, which this check did not observe. |
+
 ## What remains
 
 - Identities that wait 30 probations have full votes. Only the limits per address prefix bound their number.
