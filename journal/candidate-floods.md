@@ -41,6 +41,20 @@ In one run of `scenarios/mass-join.toml`, none of 13,002 lookups and 2,189 publi
 Its report has no peak per floodfill. All 1,860 routers together send 45 MB/s in the 5 s in which the 1,500 start, and at most 16 MB/s in any later 5 s.
 If the 300 founders sent all of that, it would be 150 and 53 KB/s each, so the start may still exceed 128 KB/s.
 
+## Returning members (bug 720)
+
+Successors copy from a removed replica only once it is a candidate, and at first a returning member became one only by winning a slot. After the return of 165 of 300 floodfills,
+lookups failed for 40 s more: 24 violations of promise 1, no wrong answer, and 3 lapsed services. Now a removed member's first announcement is probed and gossiped without a slot,
+which costs one probe per removal. Its listing still waits for one. Exempting returns altogether was not built, because it would list any number at once again.
+
+| Scenario, one run each | Version | Failed lookups after the return | Membership queries a second after it |
+|---|---|---|---|
+| 165 of 300 floodfills crash within 5 minutes, and return at 600 s | `957d2c6a` | 0 | 673 |
+| | Lottery | 33 | 945 |
+| | Lottery, proofs without a slot | 0 | 1,093 |
+| 28% of 600 floodfills are down for 195 s | `957d2c6a` | 0 | 1,464 |
+| | Lottery, proofs without a slot | 0 | 2,716 |
+
 ## One prefix's share of the seniors
 
 We first planned to skip a prefix's excess members when the seniors are computed. That makes placement depend on addresses. An address change is listed without notice,
@@ -67,5 +81,5 @@ One run each, among 16 founders:
 ## What is left
 
 - The candidate limit is 49,152. Over 6,144 prefixes can still fill it. Fewer winners as it fills, with an expiry for candidates that keep postponing, would end that.
-- Returning members draw like newcomers, so a flood of candidates that have an age delays them as well.
+- Returning members draw like newcomers, so a flood of candidates that have an age delays their listing as well.
 - Candidates probe each other, so the network's total grows with their number.

@@ -53,6 +53,13 @@ The first row was expected to suffice. But the successors of keys that had lost 
 
 A lease of 5 minutes would have met the same time without it, but a minority would then stop answering for live services. Separate leases for routers and services were not built: every floodfill would have to keep the former table for an hour.
 
+**Renewals.** For 30 s after a start or a pause, only a poll renews the lease, and polls are over 20 s apart. The shorter lease showed that twice, as failed publishes in explored seeds:
+
+| Bug | The lease stopped acknowledgments between two polls, because | Fix | Salts that failed: `957d2c6a`, before, after |
+|---|---|---|---|
+| 721, seed 5245 | A pause ended just before its second half. | A poll renews it from 35 s earlier. | 0 of 4, 3 of 4, 0 of 6 |
+| 722, seeds 6796 and 7116 | A clock step followed a restart, after which the wall clock dates it. | That change of state starts a poll. | 0 of 6, 5 of 6, 0 of 6 |
+
 **Cost.** If over half of the voters are down, the rest stop saving after 7 minutes and answering after 15, instead of 70. Router records that are still live are unavailable from then on, against promise 1.
 
 ## Results

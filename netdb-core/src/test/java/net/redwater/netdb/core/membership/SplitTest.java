@@ -113,6 +113,27 @@ class SplitTest {
                         assertThat(router.getMembership().isRemovalUnsettled()).isFalse());
     }
 
+    /** The stored time of the lease is from the wrong clock (bug 722). */
+    @Test
+    void floodfillsRenewTheirLeasesAtOnceIfTheirClocksAreCorrectedAfterARestart() {
+        MembershipCluster cluster = MembershipCluster.start(9, 0);
+        List<MembershipRouter> floodfills = cluster.getRunningRouters();
+        cluster.advanceTime(60_000);
+        floodfills.forEach(router -> router.getHost().setClockOffsetMillis(900_000));
+        cluster.advanceTime(60_000);
+        floodfills.forEach(MembershipRouter::crash);
+        floodfills.forEach(MembershipRouter::restart);
+        cluster.advanceTime(8000);
+
+        floodfills.forEach(router -> router.getHost().setClockOffsetMillis(0));
+
+        cluster.advanceTime(4000);
+        cluster.assertThroughout(
+                30_000,
+                router ->
+                        assertThat(router.getMembership().isRemovalUnsettled()).isFalse());
+    }
+
     @Test
     void majorityThatReturnsBehindAPartitionHasTheSurvivorsTable() {
         MembershipCluster cluster = MembershipCluster.start(20, 0);

@@ -93,6 +93,7 @@ public final class RosterMaintainer {
     private long probingSinceMillis;
 
     private long tickMillis;
+    private MajorityLease.State previousLeaseState = MajorityLease.State.EXPIRED;
 
     public RosterMaintainer(
             MembershipContext context,
@@ -331,9 +332,7 @@ public final class RosterMaintainer {
                 local.isRecentlyConfirmed(),
                 removalAgreement.isRefused());
         updateSplit(members, tables, reducedTables);
-        if (isDetectionComplete() && !lease.isExpired() && contact.reachesHalf(countedSubsets)) {
-            lease.renewLease();
-        }
+        updateLease(countedSubsets);
         int optedOutCount = departures.countOptedOutMembers() + (enrollment.isOptedOut() ? 1 : 0);
         local.setDegraded(members.isDegraded(optedOutCount) || tables.stream().anyMatch(table -> table.isDegraded(0)));
         if (contact.updateCutOff(countedTables, refresher.isIsolated())) {
@@ -365,6 +364,19 @@ public final class RosterMaintainer {
             // The budget spreads the final probes over many seconds, and each is evidence only briefly.
             prepareRemovals(context.getSlotClockMillis());
             removalAgreement.advanceQueue(this::findRemovableMembers);
+        }
+    }
+
+    /** After a restart the wall clock dates the lease, so a clock step can end it between two polls. Only a poll renews it then. */
+    private void updateLease(List<FloodfillTable> countedSubsets) {
+        if (isDetectionComplete() && !lease.isExpired() && contact.reachesHalf(countedSubsets)) {
+            lease.renewLease();
+        }
+        MajorityLease.State leaseState = lease.getState();
+        boolean heldUntilNow = previousLeaseState == MajorityLease.State.HELD && leaseState != MajorityLease.State.HELD;
+        previousLeaseState = leaseState;
+        if (heldUntilNow) {
+            refresher.refreshNow();
         }
     }
 
