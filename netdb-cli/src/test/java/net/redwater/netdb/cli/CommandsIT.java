@@ -51,9 +51,12 @@ final class CommandsIT {
     }
 
     @Test
-    void publishesRecordOfExactly4KibAndRefusesLargerOne() throws Exception {
+    void publishesRecordOfMaximumSizeAndRefusesLargerOne() throws Exception {
         EntryPoint entryPoint = ServiceRecordOptions.parseEntryPoint(TestService.GATEWAY + ":1");
-        String padding = "x".repeat(4096 - new ServiceRecord(List.of(entryPoint), Map.of("data", "")).getSignedSize());
+        String padding = "x".repeat(4110 - new ServiceRecord(List.of(entryPoint), Map.of("data", "")).getSignedSize());
+        assertThat(padding)
+                .as("the longest value that record format 2 accepted")
+                .hasSize(3849);
         TestService service = TestService.create(directory);
 
         service.assertLookupReturns(reader, service.publishRecord(publisher, 1, padding));
@@ -67,7 +70,7 @@ final class CommandsIT {
                         TestService.GATEWAY + ":1",
                         "--option",
                         "data=x" + padding)
-                .assertBadInput("4097", "4096");
+                .assertBadInput("4111", "4110");
     }
 
     @Test

@@ -38,7 +38,7 @@ public final class ServiceRecordOptions {
     @Option(
             names = "--option",
             paramLabel = "NAME=VALUE",
-            description = "An entry of the record's options map. The whole record is at most 4 KiB.")
+            description = "An entry of the record's options map. The whole record is at most 4,110 bytes.")
     private List<String> optionTexts = new ArrayList<>();
 
     @Option(

@@ -28,7 +28,7 @@ public record RouterRecord(
     private static final int FLOODFILL_FLAG = 1;
     private static final int EXTENSIONS_FLAG = 2;
 
-    /** Throws {@link IllegalArgumentException} if the signed record would exceed 4 KiB. */
+    /** Throws {@link IllegalArgumentException} if the signed record would exceed {@link SignedRecord#MAX_BYTES}. */
     public RouterRecord {
         extensions.requireStorable();
         RecordOptions.requireWithinRecordSize(
