@@ -48,6 +48,15 @@ The [protocol](../docs/protocol/directory.md#a-hosts-publish) has the formats, t
 A claim's attempts follow a lookup's backoff, and skip it after an empty response through a new tunnel. Without that, 13 of 200 first publishes failed in one run of `DisconnectedLastRelayTest`;
 with it, 2 of 3,800 in 19 runs, and 13 before terms.
 
+A claim and its store share one timeout, and two fault tests showed that the store wasted what the claim had learned:
+
+| Test | Cause | Change | Result |
+|---|---|---|---|
+| `SlowCommitTest`, commits of 2 s: 2 of 30 publishes failed | The two writes take up to 8 s, and the publisher's backoff, which is meant for outages, skipped the rest. | After a claim, it grows to 800 ms, not 6,400. | No failure with 20 salts |
+| `StoreOverloadTest`, a flood of 10 times the capacity: 1 of 6 failed | The store found the price again, and the test's next publisher then fenced it. | It solves for the claim's price during its first attempt. | With both changes, the median of 4 salts fell from 3.8-6.0 s to 2.8-3.2 s. One of 24 publishes still failed, now as `BUSY`. |
+
+Uploading a paid claim to all replicas, without a flood, gained nothing: 2 of 24 failed.
+
 Two departures have a price, and the model has a test of each. A host that is restored to before an unsaved change can resume below that record. And if time closes a gap, an unsaved record of a lost generation can hide the master key's save, as it could before terms.
 
 Random tests of the product found two faults that the model cannot have, since it has neither clock steps nor overlapping calls on one router:

@@ -118,8 +118,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 context.environment(), new StoreQuery(routingKey, record.getStamp()), scheduler::retryNow);
     }
 
-    /** The first attempt takes {@code preferredTunnel} if the pool still offers it. */
-    public void start(long deadlineMillis, @Nullable Tunnel preferredTunnel) {
+    /** The first attempt takes {@code preferredTunnel} if the pool still offers it. Meanwhile the solver searches for {@code workBits}, unless that is 0. */
+    public void start(long deadlineMillis, @Nullable Tunnel preferredTunnel, int workBits) {
+        if (workBits > 0) {
+            solver.solveBits(workBits);
+        }
         provenTunnel = preferredTunnel;
         pendingStores.addStore(this);
         if (record.isClaim()) {
@@ -170,6 +173,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
 
     public @Nullable Tunnel findProvenTunnel() {
         return provenTunnel;
+    }
+
+    /** Returns the proof of work that this store has last decided to pay, or 0. */
+    public int getOfferedBits() {
+        return solver.getTargetBits();
     }
 
     public boolean hasClosestSave() {

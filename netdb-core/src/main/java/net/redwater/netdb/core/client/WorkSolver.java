@@ -46,9 +46,18 @@ final class WorkSolver {
             marginBits *= solvedBits > 0 && !isSolving() ? 2 : 1;
             int baseBits = Math.max(priceBits, solvedBits);
             int offeredBits = Math.max(baseBits + 1, Math.min(baseBits + marginBits, MAX_OVERPAID_BITS));
-            targetBits = Math.min(offeredBits, ProofOfWork.MAX_BITS);
-            scheduleSlice();
+            solveBits(Math.min(offeredBits, ProofOfWork.MAX_BITS));
         }
+    }
+
+    /** Searches for a solution of at least {@code bits}, without a margin. */
+    void solveBits(int bits) {
+        targetBits = bits;
+        scheduleSlice();
+    }
+
+    int getTargetBits() {
+        return targetBits;
     }
 
     boolean isSolving() {

@@ -13,13 +13,17 @@ import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Wait;
-import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /** What the calls of routers and services share: the deadline, the wait for a verified clock, the store of a signed record, and the result. */
 abstract class Publish implements PublishOperation.Listener {
     static final OperationResult CANCELLED =
             new OperationResult.Unavailable("the publication was closed, or has yielded to another host");
+
+    /** The grants have shown that there is no outage, and the claim has used part of the call's timeout. */
+    private static final long INITIAL_BACKOFF_AFTER_CLAIM_MILLIS = 400;
+
+    private static final long MAX_BACKOFF_AFTER_CLAIM_MILLIS = 800;
 
     /** The parts of a {@link Publisher} that its calls share. */
     record Parts(
@@ -80,6 +84,11 @@ abstract class Publish implements PublishOperation.Listener {
         }
     }
 
+    /** Runs {@code step} as a continuation of this call's span, which a timer or another call's operation would not continue. */
+    final void runStep(Runnable step) {
+        span.join(Wait.CALL_START, step);
+    }
+
     final long getRemainingMillis() {
         return callMillis
                 + AttemptScheduler.OPERATION_TIMEOUT_MILLIS
@@ -98,11 +107,18 @@ abstract class Publish implements PublishOperation.Listener {
         storeRecord(record, null);
     }
 
-    final void storeRecord(SignedRecord record, @Nullable Tunnel preferredTunnel) {
+    /** {@code claim} is the claim that has directly preceded the signature, if any. */
+    final void storeRecord(SignedRecord record, @Nullable PublishOperation claim) {
         observer.signatureListener().accept(record);
         PublishOperation previousOperation = operation;
-        operation = new PublishOperation(context, signer, parts.backoff(), record, this);
-        operation.start(context.getMonotonicMillis() + getRemainingMillis(), preferredTunnel);
+        Backoff backoff = parts.backoff();
+        if (claim != null) {
+            backoff.reset();
+            backoff = new Backoff(
+                    context.environment().random(), INITIAL_BACKOFF_AFTER_CLAIM_MILLIS, MAX_BACKOFF_AFTER_CLAIM_MILLIS);
+        }
+        operation = new PublishOperation(context, signer, backoff, record, this);
+        operation.start(context.getMonotonicMillis() + getRemainingMillis(), claim);
         // Cancelled last, so that the demand for the tunnels is never interrupted.
         if (previousOperation != null) {
             previousOperation.cancel();

@@ -55,10 +55,18 @@ final class PublishOperation implements StoreOperation.Listener {
                 .toList();
     }
 
-    void start(long deadlineMillis, @Nullable Tunnel preferredTunnel) {
+    /** After {@code claim}, the stores take a tunnel through which a quorum has replied, and solve for the claim's price at once. */
+    void start(long deadlineMillis, @Nullable PublishOperation claim) {
+        List<StoreOperation> claimStores = claim == null ? List.of() : claim.stores;
+        Tunnel preferredTunnel =
+                claimStores.isEmpty() ? null : claimStores.get(0).findProvenTunnel();
+        int workBits = claimStores.stream()
+                .mapToInt(StoreOperation::getOfferedBits)
+                .max()
+                .orElse(0);
         for (StoreOperation store : stores) {
             if (!finished) {
-                store.start(deadlineMillis, preferredTunnel);
+                store.start(deadlineMillis, preferredTunnel, workBits);
             }
         }
     }
@@ -76,12 +84,6 @@ final class PublishOperation implements StoreOperation.Listener {
     /** Returns the records that the grants of a claim have shown. */
     ShownRecords getShownRecords() {
         return shownRecords;
-    }
-
-    /** Returns a tunnel through which a quorum has replied. */
-    @Nullable
-    Tunnel findProvenTunnel() {
-        return stores.get(0).findProvenTunnel();
     }
 
     /**

@@ -75,7 +75,7 @@ final class PublishQueue implements PublishOperation.Listener {
     private State state = State.IDLE;
     private Cancellable work = Cancellable.NONE;
 
-    /** The last claim, until a record has been signed. That takes the tunnel which has delivered the grants. */
+    /** The last claim, until a record has been signed. Its store reuses the tunnel and the price of the grants. */
     private @Nullable PublishOperation claim;
 
     /** What the last lookup or the last grants have shown. */
@@ -221,9 +221,12 @@ final class PublishQueue implements PublishOperation.Listener {
     private void advanceQueue() {
         enterState(State.IDLE);
         ServicePublish call = waitingCalls.peek();
-        if (call == null) {
-            return;
+        if (call != null) {
+            call.runStep(() -> advanceCall(call));
         }
+    }
+
+    private void advanceCall(ServicePublish call) {
         long remainingMillis = call.getRemainingMillis();
         if (!context.environment().clock().isVerified()
                 || (hasOtherKeysCall()
@@ -298,7 +301,7 @@ final class PublishQueue implements PublishOperation.Listener {
                 storingWidenings.add(call);
             }
             storingCalls.add(call);
-            call.signRecord(term, claim == null ? null : claim.findProvenTunnel());
+            call.signRecord(term, claim);
             claim = null;
             stopOtherKeysCalls();
         }

@@ -14,7 +14,6 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
-import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /** One publish or withdrawal of a service. Its {@link PublishQueue} gets it the term and the knowledge that it needs, and lets it sign. */
@@ -201,11 +200,11 @@ final class ServicePublish extends Publish {
         next.joinedCalls.add(this);
     }
 
-    void signRecord(Rank term, @Nullable Tunnel preferredTunnel) {
+    void signRecord(Rank term, @Nullable PublishOperation claim) {
         state = State.STORING;
         waitTimer.cancel();
         signMonotonicMillis = context.getMonotonicMillis();
-        storeRecord(host.signRecord(term, body), preferredTunnel);
+        storeRecord(host.signRecord(term, body), claim);
     }
 
     @Override
