@@ -14,8 +14,8 @@ from target_service import READ_SECONDS, TargetService
 OWNER, MASTER, THIEF = range(3)
 # The default max_clock_skew, and the 3 s for which a confirmation counts.
 CLOCK_SKEW_SECONDS = 63
-# A service's lifetime plus twice the skew, in the networks that rotate during a run.
-RETENTION_SECONDS = 110
+# Two service lifetimes and three skews, in the networks that rotate during a run.
+RETENTION_SECONDS = 210
 # Replicas delete a record up to 30 s after its retention, and clients up to 60 s.
 SWEEP_SECONDS = 60
 THIEF_PUBLISH_COUNT = 4

@@ -8,13 +8,28 @@ from typing import Callable
 
 # Byte offsets of the record format in docs/protocol/.
 VERSION = slice(42, 50)
-EXPIRY_MILLIS = slice(58, 66)
+EXPIRY_OFFSET = 58
+# A record of TERM_FORMAT has flags above its version, and a term after it.
+FORMAT_MASK = 3
+TERM_FORMAT = 3
+TERM_BYTES = 14
+VERSION_MASK = (1 << 56) - 1
 RECORD_DATABASE = "records.db"
 DATABASES = (RECORD_DATABASE, "state.db")
 SELECT_RECORDS = "SELECT key, value FROM entries WHERE table_name = 'RECORDS'"
 UPDATE_RECORD = "UPDATE entries SET value = ? WHERE table_name = 'RECORDS' AND key = ?"
 
 RecordEditor = Callable[[list[bytes]], list[bytes]]
+
+
+def parse_record(record: bytes) -> tuple[int, float]:
+    """Returns the version, which is 0 for a claim, and the expiry in seconds."""
+    has_term = record[0] & FORMAT_MASK == TERM_FORMAT
+    offset = EXPIRY_OFFSET + (TERM_BYTES if has_term else 0)
+    return (
+        int.from_bytes(record[VERSION], "big") & VERSION_MASK,
+        int.from_bytes(record[offset : offset + 8], "big") / 1000,
+    )
 
 
 class RecordStore:
@@ -33,13 +48,7 @@ class RecordStore:
                 rows = database.execute(SELECT_RECORDS).fetchall()
         except sqlite3.OperationalError:
             return None
-        return {
-            routing_key.hex(): (
-                int.from_bytes(record[VERSION], "big"),
-                int.from_bytes(record[EXPIRY_MILLIS], "big") / 1000,
-            )
-            for routing_key, record in rows
-        }
+        return {routing_key.hex(): parse_record(record) for routing_key, record in rows}
 
     def edit_records(self, editor: RecordEditor) -> None:
         """Replaces every record. The router must be stopped."""
