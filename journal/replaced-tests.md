@@ -699,3 +699,11 @@ The limit is therefore unchanged, and that case's ratio is the expected failure 
 
 Of that run's lookups over 950 ms, about two thirds begin between one publish and the next, 10 s later. They wait for a further attempt after an insufficient response. The Sybils are present throughout, so we suspect
 a replica that missed that one version. That is not confirmed.
+
+## After claimed terms
+
+| Test | Before | Now |
+|---|---|---|
+| `CombinedFaultsTest.readersAreSuspendedIntoAnotherEpoch` | Failed publishes in at most 6 of 12 runs. A second test expected one within 60 runs, as bug 521. | **Stricter:** in at most 1 of 12. The second test is deleted, because 120 runs failed none. |
+| `CommandsIT`, the largest record | 4,096 bytes are saved, and 4,097 refused. | The same for 4,110 and 4,111, since a term adds 14 bytes. It also asserts that the longest value is 3,849 characters, as on `957d2c6a`. |
+| `stolen-keys` of `tools/promise-check` | Waits 110 s for the deletion of the owner's record. | Waits 210 s, the retention of a record with a term. |

@@ -7,7 +7,6 @@ import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testing.FailureRate;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Combinations of faults in which random scenarios have failed calls, on the slowest links and with 2% loss. */
@@ -48,7 +47,7 @@ class CombinedFaultsTest {
     }
 
     @Test
-    @FailureRate(runCount = 12, maxFailureCount = 6, failure = FAILED_PUBLISHES)
+    @FailureRate(runCount = 12, maxFailureCount = 1, failure = FAILED_PUBLISHES)
     void readersAreSuspendedIntoAnotherEpoch() {
         Report report = simulateScenario(12, 60, 110, """
                 { at = "10s", duration = "70s", kind = "suspend", role = "relay", percent = 30 },
@@ -61,12 +60,6 @@ class CombinedFaultsTest {
                 .isZero();
         assertThat(failedPublishCount).as(report::formatSummary).isLessThanOrEqualTo(3);
         assertThat(failedPublishCount).as(FAILED_PUBLISHES).isZero();
-    }
-
-    @Test
-    @KnownIssue(bug = "521", failure = FAILED_PUBLISHES, maxRunCount = 60)
-    void publishOutlastsTheLossOfItsTunnelAfterItsLookup() {
-        readersAreSuspendedIntoAnotherEpoch();
     }
 
     @Test
