@@ -28,7 +28,7 @@ def parse_record(record: bytes) -> tuple[int, float]:
     offset = EXPIRY_OFFSET + (TERM_BYTES if has_term else 0)
     return (
         int.from_bytes(record[VERSION], "big") & VERSION_MASK,
-        int.from_bytes(record[offset : offset + 8], "big") / 1000,
+        int.from_bytes(record[offset:][:8], "big") / 1000,
     )
 
 
