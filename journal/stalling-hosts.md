@@ -45,9 +45,13 @@ It gains about 20 ms by itself, which is within the noise: on *third*, seeds 3 t
 |---|---|---|---|---|
 | Before | 552 | 1,109; 1,358; 1,175; 1,193 | 615 | 30.9; 7,599 |
 | **After** | 545 | **1,010; 1,205; 1,029; 1,057** | 322 | 30.5; 7,489 |
+| After, with a standing delay over 200 ms instead of 300 ms | 549 | 1,004; 1,296; 1,057; 1,063 | 344 | 30.7; 7,545 |
 | After, with 5 tunnels and none avoided | 574 | 1,098; 1,252; 1,121; 1,137 | 395 | 30.5; 7,650 |
 
-The target of 950 ms is **missed** here. The other scenarios ran once before and once after:
+The target of 950 ms is **missed** here. `peak.toml` has no stalls, and still misses its targets: 690 ms, 26.6 datagrams and 7,120 bytes with seed 201.
+
+Saturated hosts pay for the later end of the slack. At 3.5 times the load, six draws of `ProcessorOverloadTest` failed 131 of 11,200 lookups on average with the old rule, and 245 with
+300 ms, above the test's limit of 224. The 200 ms give up about a fifth of the gain for that. The other scenarios ran once before and once after, with 300 ms:
 
 | Scenario | Seed | Failed lookups | p99, ms | Datagrams |
 |---|---|---|---|---|
