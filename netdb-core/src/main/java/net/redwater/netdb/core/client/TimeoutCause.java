@@ -3,23 +3,27 @@ package net.redwater.netdb.core.client;
 import net.redwater.netdb.core.overload.PathDelay;
 
 /** Tells a caller why its call has reached the deadline. No decision depends on it. */
-final class TimeoutCause {
+public final class TimeoutCause {
     static final String MISSING_QUORUM_MESSAGE = "too few replicas answered";
 
     private TimeoutCause() {}
 
-    /** {@code waited} is whether the call has waited for a permit. */
-    static OperationResult describeTimeout(
-            ClientContext context, boolean waited, int attemptCount, int respondingTunnelCount) {
-        boolean overloaded = context.lane()
+    /** Returns whether the identity has met overload within the timeout of a call. */
+    public static boolean isOverloaded(ClientContext context) {
+        return context.lane()
                         .wasCongestedSince(context.getMonotonicMillis() - AttemptScheduler.OPERATION_TIMEOUT_MILLIS)
                 || context.admission().isOverloaded()
                 || Math.round(context.tunnels().getRefusedBuildCount()) > 0;
+    }
+
+    /** {@code waited} is whether the call has waited for a permit. */
+    static OperationResult describeTimeout(
+            ClientContext context, boolean waited, int attemptCount, int respondingTunnelCount) {
         String latency = PathDelay.describeLatency(context.admission().getPathDelayMillis());
         String incompatibility = context.membership().findIncompatibility();
         if (incompatibility != null) {
             return new OperationResult.Unavailable(incompatibility);
-        } else if (overloaded) {
+        } else if (isOverloaded(context)) {
             return OperationResult.Busy.DEFAULT;
         } else if (latency != null) {
             return new OperationResult.Unavailable(latency);

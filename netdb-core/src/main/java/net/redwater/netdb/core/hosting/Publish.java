@@ -7,6 +7,7 @@ import net.redwater.netdb.core.client.ClientContext;
 import net.redwater.netdb.core.client.OperationGuard;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.OperationTracker;
+import net.redwater.netdb.core.client.TimeoutCause;
 import net.redwater.netdb.core.record.Identity;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
@@ -97,7 +98,7 @@ abstract class Publish implements PublishOperation.Listener {
 
     /** Returns the result of a call whose time has run out before it could sign. */
     static OperationResult describeExpiredCall(ClientContext context) {
-        return context.admission().isOverloaded()
+        return TimeoutCause.isOverloaded(context)
                 ? OperationResult.Busy.DEFAULT
                 : new OperationResult.Unavailable("the waits before the record could be signed took the whole timeout");
     }
