@@ -12,3 +12,9 @@
 | The replaced `state.db` | Moved to a subdirectory, since it may have the only copy of a later service's key | |
 
 **Cost.** If all floodfills are restored, services are unavailable until the gap ends. A wrong guess of the test's first form: router records do not return within a minute either.
+
+**Bug 711.** An independent check killed `restore` at its renames. A directory without `router.toml` was meant not to start, but `netdb join`, which the systemd unit runs, creates every missing file. At 3 of 7 points it created a new identity,
+and the repeated restore then refused the directory. The marker `restore-in-progress` now prevents the start, at all points after the first change. Each kill also left a staging directory, which the next restore now deletes.
+`restore` accepted the staging directory of a killed backup, without its `state.db`; the identity is now copied last. A backup taken during 130 registrations had all 96 that were saved before it.
+
+A restore discards the retirements that are newer than the backup. Other replicas supply them, unless all are restored: after a downgrade, a key that was retired since the backup saves again.

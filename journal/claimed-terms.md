@@ -270,6 +270,33 @@ without the record would keep the claim as a retirement, and hand it on. The pro
 - *A repair by the last holder, on its word.* A thief gives the same word. Receipts of the lost replicas would need signatures, and prove nothing about a later retirement.
 - *A header flag that carries a wide save into later terms.* An unsaved widening on the survivors defeats it, as in the row `FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE`.
 
+## Independent check
+
+On 5 to 12 router processes in one network namespace, without added delay. No fault was timed to fall between a claim and its store.
+
+| Check | Result |
+|---|---|
+| 3 hosts race removals against renewals on 12 services, with master, delegated, retired and private keys, withdrawals and lapses. The lifetime is 30 s, and keys rotate every 100 s. In 2 of 3 runs, hosts are killed and floodfills are paused, killed, erased or restored. | 1,353 saved removals in 470 s. No leak, stale or lost record, save of a retired key, or falling version. On `957d2c6a`, the same check finds 3 leaks after 194 removals without faults. |
+| A host of 12 private services is stopped, and then killed | All 12 keep their terms. |
+| That host, and later every floodfill, is restored to before a removal, beside an outdated standby | The removed client reads nothing in 1,800 lookups. |
+| A network of each of the five released commits is upgraded, and each router is killed twice during its first starts | Records up to the maximum size, registrations, delegations and readers keep their order, and versions grow. The exceptions are below. |
+| `957d2c6a` is started on the upgraded files | Bug 710: it deleted a retirement of format 3 as damaged, and the retired key saved after the next upgrade. The rows had changed, but not the schema version. That is now 4, which it refuses. |
+
+Withdrawals by `153d6e8` and `0f8ccf8b` carry no restriction, so a host with an earlier list can publish it. Those by `153d6e8` retire no delegation either, and its single publishes for a list need `--widen-readers` once.
+An upgrade from `153d6e8` to `957d2c6a` has the same exceptions.
+
+One step departs from the model: a host whose last record is future-dated claims a new generation without the lookup of T2. If T4 then rejects the call, it has still retired the earlier keys. This was read, not run.
+
+Every promise of the changed tests still has a test. These have become weaker:
+
+| Test | Change |
+|---|---|
+| `SlowKeyRenewalTest`, `SlowPathTest` | The delay of a first registration is 1.7 s instead of 2.3 s, and a first publish on a slow path may take 3 calls instead of 2. The claim costs a round trip. |
+| `RelayFaultsTest` | Last relays crash during an update, no longer during a first publish. |
+| `WideningAtServiceLimitTest` | The narrower record is a skew older than the call. |
+| `ErasedFloodfillsTest` | It counts the floodfills that have stored any claim, instead of this service's record. |
+| `UnknownReadersTest` | Bug 38's lost last record is tested with a private key file. With another key file, the service still becomes public. |
+
 ## Costs and limits
 
 **Repair costs availability for changes.** The seats of a wide save and a repair read add up to 17. These are estimates, for independent failures and disjoint groups; shared members make all of them worse. Measure before fixing the number.
