@@ -118,10 +118,9 @@ public final class Router implements AutoCloseable {
             protocolLogger.logChange(membership.getProtocolStatus());
             tableChanges.recordTable(membership.getTable());
         });
-        connectionDiagnosis =
-                new ConnectionDiagnosis(environment, network, key, membership, replyMonitor, socket::getLocalEndpoint);
-
         DocumentService documents = membership.getDocuments();
+        connectionDiagnosis = new ConnectionDiagnosis(
+                environment, documents.getStore()::getNetwork, key, membership, replyMonitor, socket::getLocalEndpoint);
         documents.getStore().addListener(() -> ProtocolLogger.logDocument(documents.getStatus()));
         dispatcher.setPublishRefusalListener(
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));

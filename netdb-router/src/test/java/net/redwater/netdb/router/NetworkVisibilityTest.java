@@ -4,15 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.SigningKeyPair;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.document.DocumentChain;
+import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.OperatorKey;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.Operators;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.ListedFloodfill.ReplyState;
 import net.redwater.netdb.router.config.RouterConfig;
+import net.redwater.netdb.router.runtime.LoopbackPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +75,39 @@ final class NetworkVisibilityTest {
         }
 
         assertFirstProblem("late", definition, "The seeds and known floodfills have departed");
+    }
+
+    @Test
+    void diagnosisProbesTheSeedsOfTheDocument() throws IOException {
+        try (LoopbackNetwork network = new LoopbackNetwork(directory)) {
+            NetworkDefinition running = network.getDefinition();
+            CryptoSuite crypto = new StandardCryptoSuite();
+            SigningKeyPair keyPair = crypto.deriveSigningKeyPair(new byte[CryptoSuite.KEY_BYTES]);
+            List<Floodfill> departed = new ArrayList<>();
+            for (Contact seed : running.seeds()) {
+                departed.add(new Floodfill(
+                        new Contact(seed.routerKey(), seed.encryptionKey(), LoopbackPorts.reserveEndpoint()), 0));
+            }
+            DocumentChain chain = DocumentChain.of(
+                    crypto,
+                    new NetworkDefinition(
+                                    new NetworkParameters(
+                                            running.parameters().networkId() + 1,
+                                            86_400_000,
+                                            660_000,
+                                            3_960_000,
+                                            60_000,
+                                            false),
+                                    running.epochSchedule(),
+                                    departed,
+                                    departed.stream().map(Floodfill::contact).toList())
+                            .withOperators(new Operators(List.of(OperatorKey.of(keyPair.publicKey())), 1)));
+            SignedDocument document = new SignedDocument(chain.createDraft().withSeeds(running.seeds()), List.of())
+                    .addSignature(crypto, keyPair);
+
+            assertFirstProblem(
+                    "other", chain.addDocument(crypto, document).toDefinition(), "The seeds belong to another network");
+        }
     }
 
     private void assertFirstProblem(String name, NetworkDefinition definition, String expectedStart)

@@ -29,7 +29,7 @@ public final class ConnectionDiagnosis {
     private static final int MAX_TARGET_COUNT = 4;
 
     private final Environment environment;
-    private final NetworkDefinition network;
+    private final Supplier<NetworkDefinition> networkSource;
     private final RecordKey routerKey;
     private final MembershipView membership;
     private final ReplyMonitor replies;
@@ -38,15 +38,16 @@ public final class ConnectionDiagnosis {
     private CompletableFuture<PathProbe.@Nullable Result> pendingResult = CompletableFuture.completedFuture(null);
     private PathProbe.@Nullable Result lastResult;
 
+    /** {@code networkSource} returns the definition with the seeds of the latest network document. */
     public ConnectionDiagnosis(
             Environment environment,
-            NetworkDefinition network,
+            Supplier<NetworkDefinition> networkSource,
             RecordKey routerKey,
             MembershipView membership,
             ReplyMonitor replies,
             Supplier<Endpoint> localEndpointSource) {
         this.environment = environment;
-        this.network = network;
+        this.networkSource = networkSource;
         this.routerKey = routerKey;
         this.membership = membership;
         this.replies = replies;
@@ -79,6 +80,7 @@ public final class ConnectionDiagnosis {
     }
 
     private CompletableFuture<PathProbe.@Nullable Result> probeFloodfills() {
+        NetworkDefinition network = networkSource.get();
         Endpoint source = localEndpointSource.get();
         List<Contact> seeds = RandomSelection.selectElements(
                 environment.random(), network.seeds(), MAX_TARGET_COUNT, this::isOtherRouter);
@@ -99,7 +101,7 @@ public final class ConnectionDiagnosis {
 
     private boolean isOtherRouter(Contact contact) {
         return !contact.routerKey().equals(routerKey)
-                && DestinationPolicy.of(network).isPermitted(contact.endpoint());
+                && DestinationPolicy.of(networkSource.get()).isPermitted(contact.endpoint());
     }
 
     private static void startThread(Runnable task) {
@@ -109,7 +111,7 @@ public final class ConnectionDiagnosis {
     }
 
     private String describeResult(PathProbe.Result result) {
-        String ipVersion = DestinationPolicy.of(network).ipv4() ? "IPv4" : "IPv6";
+        String ipVersion = DestinationPolicy.of(networkSource.get()).ipv4() ? "IPv4" : "IPv6";
         return switch (result) {
             case SAME_NETWORK ->
                 "The floodfills reply to other UDP ports of this host, but not to port "
