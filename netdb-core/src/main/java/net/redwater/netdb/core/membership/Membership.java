@@ -162,6 +162,7 @@ public final class Membership implements MembershipView, RequestHandler {
         ClockVerifier clockVerifier = new ClockVerifier(context, local, prober, clockHistory, this::reconcileState);
         refresher = new RosterRefresher(
                 context,
+                store,
                 local,
                 lease,
                 splitState,

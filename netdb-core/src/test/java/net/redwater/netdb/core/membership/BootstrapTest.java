@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -16,6 +17,7 @@ import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapTest {
@@ -205,6 +207,85 @@ class BootstrapTest {
                 20_000, router -> assertThat(joiner.getMembership().isReady()).isFalse());
         cluster.getRouter(1).start();
         cluster.waitForAgreement(8, 10_000);
+    }
+
+    @Test
+    void minorityOfSeedsDoesNotDecideBeforeTheFounders() {
+        MembershipCluster cluster = startWithLyingMinorityOfSeeds();
+        List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
+        MembershipRouter joiner = cluster.addRouter();
+        disconnectRouter(cluster, joiner, cluster.getRouters(6, 11));
+
+        joiner.start();
+
+        cluster.waitUntil(joiner.getMembership()::isReady, 10_000);
+        assertThat(joiner.getFloodfills()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "600000, false", "10000, true"})
+    void majorityOfSeedsReplacesTheTableOfALyingMinority(long outageMillis, boolean restart) {
+        MembershipCluster cluster = startWithLyingMinorityOfSeeds();
+        List<Floodfill> expected = cluster.getRouter(0).getFloodfills();
+        MembershipRouter joiner = cluster.addRouter();
+        List<MembershipRouter> honestRouters = new ArrayList<>(cluster.getRouters(0, 3));
+        honestRouters.addAll(cluster.getRouters(6, 20));
+        disconnectRouter(cluster, joiner, honestRouters);
+        joiner.start();
+        cluster.waitUntil(joiner.getMembership()::isReady, 10_000);
+        cluster.advanceTime(outageMillis);
+        if (restart) {
+            joiner.crash();
+            joiner.start();
+        }
+        assertThat(joiner.getFloodfills()).hasSize(3);
+
+        cluster.healPartition();
+
+        cluster.waitUntil(() -> joiner.getFloodfills().equals(expected), 60_000 + outageMillis / 2);
+        cluster.waitUntil(joiner::isOperational, 5000);
+    }
+
+    @Test
+    void routerThatWasOfflineJoinsThroughAMinorityOfSeeds() {
+        MembershipCluster cluster = startWithSeedsAsOnlyFounders(20);
+        cluster.replaceSeeds(cluster.getRouters(3, 11));
+        MembershipRouter joiner = cluster.addRouter();
+        disconnectRouter(cluster, joiner, cluster.getRouters(0, 20));
+        joiner.start();
+        cluster.advanceTime(60_000);
+
+        disconnectRouter(cluster, joiner, cluster.getRouters(0, 8));
+
+        cluster.waitUntil(joiner::isOperational, 60_000);
+        assertThat(joiner.getFloodfills()).isEqualTo(cluster.getRouter(0).getFloodfills());
+    }
+
+    /** Routers 0 to 2 of 20 are the founders, and 3 to 10 the seeds. Seeds 3 to 5 tell later routers that they are the whole table. */
+    private static MembershipCluster startWithLyingMinorityOfSeeds() {
+        MembershipCluster cluster = startWithSeedsAsOnlyFounders(20);
+        cluster.replaceSeeds(cluster.getRouters(3, 11));
+        List<MembershipRouter> liars = cluster.getRouters(3, 6);
+        List<Floodfill> falseTable =
+                liars.stream().map(liar -> new Floodfill(liar.getContact(), 0)).toList();
+        Set<Endpoint> members = MembershipCluster.getEndpoints(cluster.getRouters(0, 20));
+        LyingVoter voter = new LyingVoter(cluster, falseTable);
+        liars.forEach(liar -> liar.overrideHandler(
+                request ->
+                        (members.contains(request.getSource()) ? liar.getMembership() : voter).handleRequest(request),
+                MembershipMessage.POLL,
+                MembershipMessage.GET_MANIFEST,
+                MembershipMessage.GET_PAGE));
+        return cluster;
+    }
+
+    private static void disconnectRouter(
+            MembershipCluster cluster, MembershipRouter router, List<MembershipRouter> peers) {
+        Set<Endpoint> endpoints = MembershipCluster.getEndpoints(peers);
+        cluster.getNetwork()
+                .setFilter(
+                        datagram -> !datagram.source().equals(router.getHost().getEndpoint())
+                                || !endpoints.contains(datagram.destination()));
     }
 
     @Test

@@ -20,7 +20,7 @@ final class LyingVoter implements RequestHandler {
     private final MembershipCluster cluster;
     private final Roster roster;
 
-    private LyingVoter(MembershipCluster cluster, List<Floodfill> floodfills) {
+    LyingVoter(MembershipCluster cluster, List<Floodfill> floodfills) {
         this.cluster = cluster;
         roster = new MembershipCache().getTrustedRoster(cluster.getNetwork().getCrypto(), floodfills);
     }

@@ -18,6 +18,7 @@ import net.redwater.netdb.core.membership.state.ClockComparison;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.PeerSample;
 import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.TableReachability;
@@ -62,6 +63,12 @@ public final class RosterRefresher {
     private static final long SILENT_PEER_INTERVAL_MILLIS = 500;
     private static final long SEED_INTERVAL_MILLIS = 2000;
 
+    /** A minority of the seeds decides only after so many failed polls: one of the seeds, and one of the founders. */
+    private static final int MINORITY_FAILURE_COUNT = 2;
+
+    private static final long INITIAL_SEED_CHECK_MILLIS = 10_000;
+    private static final long MAX_SEED_CHECK_MILLIS = 240_000;
+
     /** What the latest poll has shown. */
     private enum State {
         /** Most peers reply. */
@@ -73,6 +80,7 @@ public final class RosterRefresher {
     }
 
     private final MembershipContext context;
+    private final MembershipStore store;
     private final LocalRoster local;
     private final MajorityLease lease;
     private final SplitState splitState;
@@ -86,6 +94,12 @@ public final class RosterRefresher {
     /** Delays the monitor after a poll that it has caused has failed. */
     private final Backoff monitorBackoff;
 
+    private final Backoff seedCheckBackoff;
+
+    /** When to poll the seeds again about a first table that most peers did not vote on, or {@link Long#MAX_VALUE}. */
+    private long nextSeedCheckMillis;
+
+    private boolean anySeedReplied;
     private State state = State.CONNECTED;
     private @Nullable RosterPoll poll;
     private Cancellable timer = Cancellable.NONE;
@@ -104,6 +118,7 @@ public final class RosterRefresher {
     /** {@code tableReducer} returns the subset of a table of which half must vouch too, to renew an expired {@code lease}. */
     public RosterRefresher(
             MembershipContext context,
+            MembershipStore store,
             LocalRoster local,
             MajorityLease lease,
             SplitState splitState,
@@ -113,6 +128,7 @@ public final class RosterRefresher {
             Consumer<RosterPoll.Result> resultListener) {
         this.clockListener = clockListener;
         this.context = context;
+        this.store = store;
         this.local = local;
         this.lease = lease;
         this.hasBackup = hasBackup;
@@ -122,6 +138,10 @@ public final class RosterRefresher {
         monitor = new PeerMonitor(context, this::refreshNow);
         retryBackoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, MAX_RETRY_MILLIS);
         monitorBackoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        seedCheckBackoff =
+                new Backoff(context.environment().random(), INITIAL_SEED_CHECK_MILLIS, MAX_SEED_CHECK_MILLIS);
+        nextSeedCheckMillis =
+                store.loadTimes(MembershipStore.RowKind.PENDING_SEED_CHECK).isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
 
     public boolean isIsolated() {
@@ -201,15 +221,43 @@ public final class RosterRefresher {
 
     private void pollSeeds() {
         // Seeds that are cut off together with this router must not make the table of a running network look confirmed.
-        RosterPoll.Requirement requirement = isBootstrapping()
-                ? RosterPoll.Requirement.MAJORITY_OR_FRESH_REPLIES
-                : RosterPoll.Requirement.FRESH_MAJORITY;
-        List<Contact> seeds = context.network().seeds().stream().distinct().toList();
-        startPoll(
-                PeerSample.draw(context, seeds, WIDE_PEER_COUNT),
-                requirement,
-                downloadTimeoutMillis,
-                this::handleSeedResult);
+        RosterPoll.Requirement requirement = RosterPoll.Requirement.FRESH_MAJORITY;
+        if (isBootstrapping()) {
+            requirement = failureCount < MINORITY_FAILURE_COUNT
+                    ? RosterPoll.Requirement.MAJORITY
+                    : RosterPoll.Requirement.MAJORITY_OR_FRESH_REPLIES;
+        }
+        startPoll(drawSeeds(), requirement, downloadTimeoutMillis, result -> {
+            anySeedReplied = result.availability().anyReplied();
+            handleSeedResult(result);
+        });
+    }
+
+    private PeerSample drawSeeds() {
+        return PeerSample.draw(
+                context, context.network().seeds().stream().distinct().toList(), WIDE_PEER_COUNT);
+    }
+
+    /**
+     * Silent seeds may have left, or may be the honest majority. So they are polled until most reply, and then replace a false
+     * table. The next regular poll is due at {@code nextPollMillis}.
+     */
+    private void checkSeeds(long nextPollMillis) {
+        nextSeedCheckMillis = context.getMonotonicMillis() + seedCheckBackoff.generateDelayMillis();
+        startPoll(drawSeeds(), RosterPoll.Requirement.FRESH_MAJORITY, downloadTimeoutMillis, result -> {
+            // A large change is checked again, by which time the corrected roster has been adopted.
+            if (result.delta() != null && !result.large()) {
+                nextSeedCheckMillis = Long.MAX_VALUE;
+                store.delete(MembershipStore.RowKind.PENDING_SEED_CHECK, 0);
+            }
+            if (result.large()) {
+                handleSeedResult(result);
+            } else {
+                poll = null;
+                timer = context.schedule(
+                        Math.max(0, nextPollMillis - context.getMonotonicMillis()), this::startAttempt);
+            }
+        });
     }
 
     private void pollNarrowly(Consumer<RosterPoll.Result> callback) {
@@ -290,6 +338,12 @@ public final class RosterRefresher {
             return result;
         }
         movedPeers.clear();
+        if (local.lacksTable()
+                && !result.availability().majorityReplied()
+                && !context.isFounder(context.getOwnPosition())) {
+            nextSeedCheckMillis = context.getMonotonicMillis() + INITIAL_SEED_CHECK_MILLIS;
+            store.putTime(MembershipStore.RowKind.PENDING_SEED_CHECK, context.getWallMillis());
+        }
         if (endedPoll.isUnconfirmed()) {
             local.offerRestoredRoster(local.computeRoster(delta));
             return result.toFailure();
@@ -457,9 +511,11 @@ public final class RosterRefresher {
     /** Overload of the seeds looks like their outage. Founders are too few to matter, and a network's start waits for them. */
     private boolean mustAwaitSeeds(RosterPoll.Availability availability) {
         NetworkDefinition network = context.network();
-        // The second poll asks the founders, which may have outlived the seeds.
-        boolean hasUntriedPeers =
-                failureCount == 1 && network.founders().size() > network.seeds().size();
+        // The second poll asks the founders, which may have outlived the seeds. The third accepts a minority of the
+        // seeds.
+        boolean hasUntriedPeers = (failureCount == 1
+                        && network.founders().size() > network.seeds().size())
+                || (failureCount == MINORITY_FAILURE_COUNT && anySeedReplied);
         return local.lacksTable()
                 && (availability.overloaded() || !(availability.anyReplied() || hasUntriedPeers))
                 && !context.isFounder(context.getOwnPosition());
@@ -491,8 +547,11 @@ public final class RosterRefresher {
         RosterDelta delta = result.delta();
         boolean retry = latestPollFailed
                 || (isIsolated() && delta != null && !delta.changes().isEmpty());
-        timer = context.schedule(
-                retry ? generateRetryDelayMillis() : generateIntervalMillis(result, reconnected), this::startAttempt);
+        long delayMillis = retry ? generateRetryDelayMillis() : generateIntervalMillis(result, reconnected);
+        long nowMillis = context.getMonotonicMillis();
+        timer = nowMillis >= nextSeedCheckMillis && !retry && delayMillis > Request.MAX_TIMEOUT_MILLIS
+                ? context.schedule(0, () -> checkSeeds(nowMillis + delayMillis))
+                : context.schedule(delayMillis, this::startAttempt);
     }
 
     /** The polls that fail while a founder waits for backups must not delay the first one that can succeed. */

@@ -25,6 +25,7 @@ public final class MembershipStore {
         ROSTER_BACKUP('b'),
         OBSOLETE_BACKUP_TIME('w'),
         RECOVERY_TIME('d'),
+        PENDING_SEED_CHECK('k'),
         PREPARED_REMOVAL('p'),
         WITHDRAWN_REMOVAL('u'),
         BACKUP_ISSUE('i');
