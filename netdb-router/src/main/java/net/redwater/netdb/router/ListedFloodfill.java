@@ -6,9 +6,10 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.VersionRange;
 
 /**
- * A member of a router's floodfill table.
+ * A member of a router's floodfill table, or a candidate.
  *
  * @param optedInAt when it volunteered, which determines its seniority
+ * @param candidate whether it is on probation, and so not in the table yet
  * @param clustered whether it is closer to other floodfills or candidates in the key space than chance explains
  */
 public record ListedFloodfill(
@@ -16,6 +17,7 @@ public record ListedFloodfill(
         Endpoint endpoint,
         Instant optedInAt,
         boolean senior,
+        boolean candidate,
         VersionRange versions,
         ReplyState replyState,
         boolean clustered) {

@@ -126,7 +126,11 @@ public final class Router implements AutoCloseable {
                 refusal -> operationMetrics.recordPublish(ResultMapper.toOperationResult(refusal)));
         RouterSampler sampler = new RouterSampler(
                 environment,
-                () -> new TableSnapshot(createStatus(), membership.getRoster()::findMember, replyMonitor.copyStates()),
+                () -> new TableSnapshot(
+                        createStatus(),
+                        membership.getRoster()::findMember,
+                        membership.getCandidates(),
+                        replyMonitor.copyStates()),
                 config.bandwidthKbytesPerSecond() * 1000L,
                 socket::getTraffic,
                 this::countServices,
@@ -372,7 +376,7 @@ public final class Router implements AutoCloseable {
         return dispatcher.submitQuery(() -> node.getReplicas(recordKey));
     }
 
-    /** Returns the floodfill table by position, without any traffic. */
+    /** Returns the floodfill table and then the known candidates, each by position, without any traffic. */
     public CompletableFuture<List<ListedFloodfill>> getFloodfills() {
         return monitor.getFloodfills();
     }

@@ -76,7 +76,11 @@ public final class LoopbackNetwork implements AutoCloseable {
 
     /** Starts a router that is no floodfill, or restarts the closed router of the same {@code name}. */
     public Router startRouter(String name) throws IOException {
-        DataDirectory dataDirectory = initializeDirectory(name, anyPort, FloodfillMode.OFF);
+        return startRouter(name, FloodfillMode.OFF);
+    }
+
+    public Router startRouter(String name, FloodfillMode mode) throws IOException {
+        DataDirectory dataDirectory = initializeDirectory(name, anyPort, mode);
         if (Files.notExists(dataDirectory.getNetworkFile())) {
             NetworkFile.write(dataDirectory.getNetworkFile(), definition);
         }

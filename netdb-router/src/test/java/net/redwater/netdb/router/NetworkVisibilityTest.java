@@ -60,6 +60,23 @@ final class NetworkVisibilityTest {
     }
 
     @Test
+    void listIncludesTheCandidates() throws IOException {
+        try (LoopbackNetwork network = new LoopbackNetwork(directory)) {
+            Router observer = network.getFounders().get(0);
+
+            Router volunteer = network.startRouter("volunteer", FloodfillMode.ON);
+
+            LoopbackNetwork.waitUntil(
+                    "only the volunteer is listed as a candidate",
+                    () -> observer.getFloodfills().join().stream()
+                            .filter(ListedFloodfill::candidate)
+                            .map(ListedFloodfill::key)
+                            .toList()
+                            .equals(List.of(volunteer.getKey())));
+        }
+    }
+
+    @Test
     void anotherNetworkAndDepartedSeedsAreToldApart() throws IOException {
         NetworkDefinition definition;
         try (LoopbackNetwork network = new LoopbackNetwork(directory)) {

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code netdb floodfills}. */
-@Command(name = "floodfills", description = "List the floodfill table by position, without traffic.")
+@Command(name = "floodfills", description = "List the floodfill table and the candidates, without traffic.")
 public final class FloodfillsCommand implements Callable<Integer> {
     @Mixin
     private DataDirectoryOption dataDirectory;
@@ -34,12 +34,15 @@ public final class FloodfillsCommand implements Callable<Integer> {
                     floodfill.path("min_version") + "-" + floodfill.path("max_version"),
                     floodfill.path("reply_state").asText(),
                     (floodfill.path("senior").asBoolean() ? "senior " : "")
+                            + (floodfill.path("candidate").asBoolean() ? "candidate " : "")
                             + (floodfill.path("clustered").asBoolean() ? "clustered" : ""));
             text.append('\n').append(row.stripTrailing());
         }
-        text.append("\n%s floodfills: %s answering, %s silent, %s clustered"
+        long candidateCount = countMatches(floodfills, "candidate", "true");
+        text.append("\n%s floodfills and %s candidates: %s answering, %s silent, %s clustered"
                 .formatted(
-                        floodfills.size(),
+                        floodfills.size() - candidateCount,
+                        candidateCount,
                         countMatches(floodfills, "reply_state", "answering"),
                         countMatches(floodfills, "reply_state", "silent"),
                         countMatches(floodfills, "clustered", "true")));

@@ -4,8 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.document.DocumentService;
 import net.redwater.netdb.core.document.DocumentStore;
@@ -315,7 +314,7 @@ public final class Membership implements MembershipView, RequestHandler {
         return new MembershipStatus(
                 state,
                 state == FloodfillState.CANDIDATE ? getProbationLeftMillis() : 0,
-                getCandidatePositions(),
+                getCandidates().stream().map(Member::getPosition).toList(),
                 context.clockOffsets().getMedianMillis().stream()
                         .map(offset -> context.clock().getDisputedOffsetMillis() == 0
                                 ? offset
@@ -755,15 +754,16 @@ public final class Membership implements MembershipView, RequestHandler {
                 : Math.max(0, entry.activationMillis() - context.getWallMillis());
     }
 
-    private List<Long> getCandidatePositions() {
-        Set<Long> positions = new TreeSet<>(Long::compareUnsigned);
+    /** Returns the floodfills that are not established yet, by position. */
+    public List<Member> getCandidates() {
+        TreeMap<Long, Member> byPosition = new TreeMap<>(Long::compareUnsigned);
         if (maintainer != null) {
-            positions.addAll(maintainer.getCandidatePositions());
+            maintainer.getCandidates().forEach(member -> byPosition.put(member.getPosition(), member));
         }
         local.getRoster()
                 .findUpcomingMembers(context.getWallMillis())
-                .forEach(member -> positions.add(member.getPosition()));
-        positions.removeIf(position -> getTable().findFloodfill(position) != null);
-        return List.copyOf(positions);
+                .forEach(member -> byPosition.put(member.getPosition(), member));
+        byPosition.keySet().removeIf(position -> getTable().findFloodfill(position) != null);
+        return List.copyOf(byPosition.values());
     }
 }

@@ -20,6 +20,7 @@ final class FloodfillsJson {
                     .put("udp", floodfill.endpoint().toString())
                     .put("opted_in_at", ResultJson.formatTime(floodfill.optedInAt()))
                     .put("senior", floodfill.senior())
+                    .put("candidate", floodfill.candidate())
                     .put("reply_state", floodfill.replyState().name().toLowerCase(Locale.ROOT))
                     .put("clustered", floodfill.clustered());
             StatusJson.encodeVersions(entry, floodfill.versions());

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.node.NodeStatus;
 import net.redwater.netdb.core.routing.Contact;
@@ -18,20 +19,34 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router knows of its floodfill table. Creating it is cheap; its methods take time in proportion to the table, so they run off the loop. */
 public record TableSnapshot(
-        NodeStatus status, LongFunction<@Nullable Member> rosterEntries, Map<Endpoint, ReplyState> replyStates) {
-    /** Returns the members by position. */
+        NodeStatus status,
+        LongFunction<@Nullable Member> rosterEntries,
+        List<Member> candidates,
+        Map<Endpoint, ReplyState> replyStates) {
+    /** Returns the members and then the candidates, each by position. */
     List<ListedFloodfill> listFloodfills() {
         List<KeySpaceClusters.Cluster> clusters = findClusters();
-        return status.table().getFloodfills().stream()
-                .map(floodfill -> new ListedFloodfill(
-                        floodfill.contact().routerKey(),
-                        floodfill.contact().endpoint(),
-                        Instant.ofEpochMilli(floodfill.optInTimeMillis()),
-                        status.table().isSenior(floodfill.getPosition()),
-                        getVersions(floodfill),
-                        getReplyState(floodfill),
-                        clusters.stream().anyMatch(cluster -> cluster.containsPosition(floodfill.getPosition()))))
+        return Stream.concat(
+                        status.table().getFloodfills().stream()
+                                .map(floodfill ->
+                                        describeFloodfill(floodfill, getVersions(floodfill), false, clusters)),
+                        candidates.stream()
+                                .map(member ->
+                                        describeFloodfill(member.floodfill(), member.getVersions(), true, clusters)))
                 .toList();
+    }
+
+    private ListedFloodfill describeFloodfill(
+            Floodfill floodfill, VersionRange versions, boolean candidate, List<KeySpaceClusters.Cluster> clusters) {
+        return new ListedFloodfill(
+                floodfill.contact().routerKey(),
+                floodfill.contact().endpoint(),
+                Instant.ofEpochMilli(floodfill.optInTimeMillis()),
+                !candidate && status.table().isSenior(floodfill.getPosition()),
+                candidate,
+                versions,
+                getReplyState(floodfill),
+                clusters.stream().anyMatch(cluster -> cluster.containsPosition(floodfill.getPosition())));
     }
 
     List<KeySpaceClusters.Cluster> findClusters() {

@@ -154,7 +154,7 @@ paths:
       summary: List the local floodfill table, without traffic.
       responses:
         "200":
-          description: The established floodfills, by position.
+          description: The established floodfills and then the known candidates, each by position.
           content:
             application/json:
               schema:
@@ -165,12 +165,15 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [key, udp, opted_in_at, senior, reply_state, clustered, min_version, max_version]
+                      required: [key, udp, opted_in_at, senior, candidate, reply_state, clustered, min_version, max_version]
                       properties:
                         key: { $ref: "#/components/schemas/RouterKey" }
                         udp: { type: string }
                         opted_in_at: { type: string, format: date-time }
                         senior: { type: boolean }
+                        candidate:
+                          description: It is on probation, and so not in the table yet.
+                          type: boolean
                         reply_state:
                           description: The result of this router's own queries in the last 10 minutes.
                           enum: [answering, silent, unknown]

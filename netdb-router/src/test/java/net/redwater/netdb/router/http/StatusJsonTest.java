@@ -32,7 +32,7 @@ final class StatusJsonTest {
             Monitor monitor = new Monitor(
                     new OperationMetrics(),
                     () -> CompletableFuture.completedFuture(new RouterSnapshot(
-                            new TableSnapshot(status, position -> null, Map.of()),
+                            new TableSnapshot(status, position -> null, List.of(), Map.of()),
                             List.of(),
                             load,
                             new RouterSnapshot.ServiceCounts(0, 1),

@@ -193,8 +193,8 @@ public final class CandidateRegistry {
                 .toList();
     }
 
-    public List<Long> getPositions() {
-        return List.copyOf(byPosition.keySet());
+    public List<Member> getMembers() {
+        return byPosition.values().stream().map(Candidate::getMember).toList();
     }
 
     /** Returns the entries to list in the slot at {@code slotMillis}, each only once; only address changes unless {@code admitsMembers}. */

@@ -219,8 +219,8 @@ public final class RosterMaintainer {
         departures.expediteProbes(contact::handleSuspectReturn);
     }
 
-    public List<Long> getCandidatePositions() {
-        return candidates.getPositions();
+    public List<Member> getCandidates() {
+        return candidates.getMembers();
     }
 
     public @Nullable Contact findCandidate(long position) {
