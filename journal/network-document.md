@@ -52,6 +52,24 @@ The IT first failed before its document was due, and the relay that it stops was
 
 `netdb document create` and `sign` take 0.55 to 0.76 s with a file without documents, and 1.0 to 1.4 s with the longest chain, 100 key changes in 811 KB (three runs each, on shared cores).
 
+## Independent check
+
+A model tester ran these once each, after claimed terms had changed the records. No answer was wrong.
+
+| Run | Lookups | Publishes | Failed |
+|---|---|---|---|
+| `parameter-change.toml`, seed 74001 | 126,137 | 13,790 | None |
+| 40 floodfills, seed 74002. The lifetime goes from 132 s to 480 s and 135 s, and the period from 300 s to 900 s and 200 s. | 60,339 | 6,550 | None |
+| The same with seed 74003, three partitions of 20% to 25% and five waves of restarts, around both changes | 60,070 | 6,947 | 1,195 and 411, all excused by the checker; 5 lapses |
+| 9 processes that halve both lifetimes and change the period and the keys, with a restart, a restore and an absent router | 895 | 907 | None |
+
+Those processes refused too few signatures, a repeated signature, an earlier or equal version, another network's document and replaced keys. `join` refused an untrusted certificate and another network's file.
+
+- **Bug 741.** Only probes consulted the denylist, and a candidate's last reply is valid for 60 s. Five candidates that were denied just before their listing became half of a table, where the limit of 5% protected them.
+  The listing now checks too (`deniedVolunteerThatIgnoresTheDocumentIsNeverEstablished`). An entry that is already listed, 60 s before its activation, still gets established.
+- **Bug 742.** The alert fired for a cluster of candidates, but `netdb floodfills` listed only the table, so there was no key or address to deny in time. It now lists candidates.
+- The diagnosis of silence probed only the network file's seeds, and so blamed departed ones while those of the document answered.
+
 ## Ordering documents
 
 "The highest version wins" lets keys that were retired because they were stolen sign a higher version forever. Ranking key changes first stops that, but not a second key change by the same keys: with any fixed order,

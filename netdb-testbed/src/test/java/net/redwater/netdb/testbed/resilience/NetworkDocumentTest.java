@@ -161,6 +161,35 @@ class NetworkDocumentTest {
         network.simulation.runUntil(() -> OperatedNetwork.getTableSize(network.getRelay(1)) == 20, 900_000);
     }
 
+    /** The denial precedes the announcement, the last probe, or only the listing. */
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 200_000, 68_000})
+    void deniedVolunteerThatIgnoresTheDocumentIsNeverEstablished(long probationLeftMillis) {
+        OperatedNetwork network = OperatedNetwork.start(8, 4, 300_000);
+        SimulatedRouter denied = network.simulation.addRouter(Reachability.PUBLIC, FloodfillMode.ON);
+        SimulatedRouter allowed = network.simulation.addRouter(Reachability.PUBLIC, FloodfillMode.ON);
+        Denylist denylist = new Denylist(List.of(denied.getContact().getPosition()), List.of());
+        NetworkDefinition fileWithoutKeys = network.simulation.getDefinition();
+        network.startRouter(allowed);
+        if (probationLeftMillis != Long.MAX_VALUE) {
+            denied.start(fileWithoutKeys);
+            network.simulation.advanceTime(30_000);
+            network.simulation.advanceTime(
+                    denied.getNode().getStatus().probationRemainingMillis() - probationLeftMillis);
+        }
+
+        network.submitDocument(network.getRelay(0), network.signDocument(draft -> draft.withDenylist(denylist)));
+        if (probationLeftMillis == Long.MAX_VALUE) {
+            denied.start(fileWithoutKeys);
+        }
+
+        network.simulation.advanceTime(480_000);
+        assertThat(network.getRelay(1).getNode().getMembership().getTable().getFloodfills())
+                .extracting(Floodfill::contact)
+                .contains(allowed.getContact())
+                .doesNotContain(denied.getContact());
+    }
+
     @Test
     void denylistBeyondTheLimitRemovesNoOneEvenIfItBypassesTheSubmission() {
         OperatedNetwork network = OperatedNetwork.start(20, 4);

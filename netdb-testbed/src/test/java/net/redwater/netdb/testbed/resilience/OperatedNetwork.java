@@ -33,19 +33,23 @@ final class OperatedNetwork {
     private final Map<OperatorKey, SigningKeyPair> keyPairs = new HashMap<>();
     private DocumentChain chain;
 
-    private OperatedNetwork(int floodfillCount, int relayCount) {
+    private OperatedNetwork(int floodfillCount, int relayCount, long probationMillis) {
         this.floodfillCount = floodfillCount;
         simulation = SimulatedNetwork.builder()
                 .floodfillCount(floodfillCount)
                 .relayCount(relayCount)
-                .parameters(new NetworkParameters(1, 0, LIFETIME_MILLIS, LIFETIME_MILLIS, 10_000, false))
+                .parameters(new NetworkParameters(1, probationMillis, LIFETIME_MILLIS, LIFETIME_MILLIS, 10_000, false))
                 .build();
         file = simulation.getDefinition().withOperators(createOperators());
         chain = DocumentChain.of(simulation.getCrypto(), file);
     }
 
     static OperatedNetwork start(int floodfillCount, int relayCount) {
-        OperatedNetwork network = new OperatedNetwork(floodfillCount, relayCount);
+        return start(floodfillCount, relayCount, 0);
+    }
+
+    static OperatedNetwork start(int floodfillCount, int relayCount, long probationMillis) {
+        OperatedNetwork network = new OperatedNetwork(floodfillCount, relayCount, probationMillis);
         network.getRouters().forEach(network::startRouter);
         network.simulation.runUntilHealthy();
         return network;

@@ -204,6 +204,7 @@ public final class CandidateRegistry {
             Member member = candidate.getMember();
             if (isListable(candidate, slotMillis)
                     && (admitsMembers || isListed(member))
+                    && !context.documents().isDenied(member.getContact())
                     && context.getMonotonicMillis() - candidate.replyMillis < MAX_LISTING_SILENCE_MILLIS
                     && roster.size() + members.size() < Roster.MAX_MEMBER_COUNT) {
                 candidate.state = State.LISTED;
