@@ -707,3 +707,4 @@ a replica that missed that one version. That is not confirmed.
 | `CombinedFaultsTest.readersAreSuspendedIntoAnotherEpoch` | Failed publishes in at most 6 of 12 runs. A second test expected one within 60 runs, as bug 521. | **Stricter:** in at most 1 of 12. The second test is deleted, because 120 runs failed none. |
 | `CommandsIT`, the largest record | 4,096 bytes are saved, and 4,097 refused. | The same for 4,110 and 4,111, since a term adds 14 bytes. It also asserts that the longest value is 3,849 characters, as on `957d2c6a`. |
 | `stolen-keys` of `tools/promise-check` | Waits 110 s for the deletion of the owner's record. | Waits 210 s, the retention of a record with a term. |
+| The checks of `tools/promise-check` | Ordered a key's records by version, which contained the generation. | A retired key's record is below the owner's at any version. Without that, `stolen-keys` counted 5,277 correct `NOT_FOUND` answers as violations, and a reader's return to a stolen key would have passed. |

@@ -24,7 +24,7 @@ from preconditions import (
     is_confined_to_partition,
     is_lookup_covered,
 )
-from versions import find_newest, is_at_least, is_resumed_after
+from versions import find_newest, is_at_least, is_outranked, is_resumed_after
 
 LOOKUP_DEADLINE_SECONDS = 10
 # Between a router's check of a record and the client's receipt of the response.
@@ -249,10 +249,16 @@ def check_reads_are_monotonic(history: History) -> Iterator[Verdict]:
             lookups_by_reader_and_key[lookup.router, lookup.key].append(lookup)
 
     def is_acceptable(lookup: Operation, seen: Operation | None) -> bool:
-        if seen is None or lookup.version >= seen.version:
+        if seen is None:
             return True
         publish = publishes.get((lookup.key, lookup.content))
-        return publish is not None and is_resumed_after(publish, seen)
+        if publish and is_outranked(
+            publish, publishes.get((seen.key, seen.content), seen)
+        ):
+            return False
+        return lookup.version >= seen.version or (
+            publish is not None and is_resumed_after(publish, seen)
+        )
 
     for lookups in lookups_by_reader_and_key.values():
         lookups.sort(key=lambda lookup: lookup.end_time)

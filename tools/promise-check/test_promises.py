@@ -423,6 +423,16 @@ class PromisesTest(unittest.TestCase):
         lookup.router = self.lookup.router
         self.assert_failed_checks(promises.check_reads_are_monotonic)
 
+    def test_higher_version_of_a_retired_key_is_below_the_owners(self) -> None:
+        publish = Operation(8, "key", 95, 96, "SAVED", 2**51, 185, "stolen")
+        self.history.publishes.append(replace(publish, uses_retired_key=True))
+        self.history.lookups.append(Operation(10, "key", 97, 98, "NOT_FOUND"))
+        self.assert_failed_checks()
+        self.history.lookups[-1] = Operation(
+            self.lookup.router, "key", 97, 98, "FOUND", 2**51, 185, "stolen"
+        )
+        self.assert_failed_checks(promises.check_reads_are_monotonic)
+
     def test_retired_key_works_only_once_all_retirements_are_lost(self) -> None:
         publish = Operation(8, "key", 95, 96, "SAVED", 1, 185, "stolen")
         self.history.publishes.append(replace(publish, uses_retired_key=True))

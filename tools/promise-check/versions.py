@@ -16,9 +16,14 @@ def is_resumed_after(later: Operation, earlier: Operation) -> bool:
     )
 
 
+def is_outranked(publish: Operation, other: Operation) -> bool:
+    """A version shows no generation, so a retired key's may exceed the owner's."""
+    return publish.uses_retired_key and not other.uses_retired_key
+
+
 def find_newest(saves: list[Operation]) -> Operation | None:
     newest = None
-    for save in sorted(saves, key=lambda save: save.version, reverse=True):
+    for save in sorted(saves, key=lambda save: (save.uses_retired_key, -save.version)):
         if newest is None or is_resumed_after(save, newest):
             newest = save
     return newest
@@ -33,4 +38,6 @@ def is_at_least(history: History, version: int, save: Operation) -> bool:
         for publish in history.publishes
         if publish.version == version and publish.key == save.key
     ]
-    return not publishes or not all(is_resumed_after(save, each) for each in publishes)
+    return not publishes or not all(
+        is_resumed_after(save, each) or is_outranked(each, save) for each in publishes
+    )
