@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import net.redwater.netdb.core.client.LookupRequest;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.AuthorizedAddress;
@@ -74,6 +75,7 @@ final class SecretDisclosureTest {
                 service,
                 clientKey,
                 target,
+                new LookupRequest(target, true),
                 RouterIdentity.derive(crypto, seed),
                 new RegisteredService(
                         service.address(),
