@@ -60,7 +60,7 @@ final class DepartureTracker {
     /** For this long after a reply, reports about a member are taken as outdated or false. */
     private static final long REPORT_SUPPRESSION_MILLIS = 30_000;
 
-    /** The suspects that the budget lets a floodfill probe in 2 s. More are a mass departure, whose members get only the probes that their removal needs. */
+    /** The suspects that the budget lets a floodfill probe in 2 s. More are a mass departure, whose members get fewer probes. */
     private static final int MAX_ROUTINE_SUSPECT_COUNT =
             (int) (MembershipContext.TIMEOUT_MILLIS * QueryBudget.QUERIES_PER_MILLISECOND);
 
@@ -162,7 +162,8 @@ final class DepartureTracker {
                 && isTableSmall()
                 && slotLeftMillis > MembershipContext.TIMEOUT_MILLIS
                 && slotLeftMillis <= FINAL_PROBE_LEAD_MILLIS;
-        long secondIntervalMillis = removalAllowed && isDepartureMassive() ? Long.MAX_VALUE : getProbeIntervalMillis(0);
+        boolean defersSecondProbes = removalAllowed && isDepartureMassive();
+        long secondIntervalMillis = getProbeIntervalMillis(0);
         long intervalMillis = getProbeIntervalMillis(countSuspectedMembers());
         List<Suspect> expiredSuspects = new ArrayList<>();
         Map<QueryClass, List<Suspect>> dueSuspects = new EnumMap<>(QueryClass.class);
@@ -176,9 +177,13 @@ final class DepartureTracker {
                 }
             } else if (sendsFinalProbes && isRemovalNear(suspect, slotClockMillis)) {
                 queryClass = idleMillis > FINAL_PROBE_LEAD_MILLIS - slotLeftMillis ? QueryClass.FINAL_PROBE : null;
-            } else if (idleMillis >= (suspect.failureCount == 1 ? secondIntervalMillis : intervalMillis)) {
+            } else if (suspect.failureCount == 1) {
                 // Under heavy loss or overload, a late second probe would let each false report cause several others.
-                queryClass = suspect.failureCount <= 1 ? QueryClass.SUSPECT : QueryClass.RECHECK;
+                // It also detects a return between two outages, so the final probe replaces only a late one.
+                boolean deferred = defersSecondProbes && idleMillis >= MIN_SILENCE_MILLIS;
+                queryClass = idleMillis >= secondIntervalMillis && !deferred ? QueryClass.SUSPECT : null;
+            } else if (idleMillis >= intervalMillis) {
+                queryClass = suspect.failureCount == 0 ? QueryClass.SUSPECT : QueryClass.RECHECK;
             }
             if (queryClass != null) {
                 dueSuspects
