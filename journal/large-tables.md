@@ -17,7 +17,7 @@ and 7 counts of 250 down to 60 queries, about 900. With 15 s until gossip has sp
 
 | Part | Why |
 |---|---|
-| Two failed probes instead of three in tables of over 100, and none in between during a mass departure | The final probe is also the recent one that the removal needs. |
+| Two failed probes instead of three in tables of over 100, and none in between during a mass departure if it would be 30 s after the first | The final probe is also the recent one that the removal needs. |
 | Removals wait until the loss is known (`LossDiscovery`) | A count near its threshold fails if a few dead members are still in its population. |
 | Final probes go to the first 200 due members by position, and a count covers the first 100 | All floodfills prepare the same batch, so it succeeds as a whole. |
 | A count asks a member that disagrees again | One failure costs about 10 further queries at a loss of a tenth, and more near a third. |
@@ -39,7 +39,7 @@ Two outages that meet both probes still remove a member that has never stopped, 
 | `removal-storm.toml`: removal, 50%; 99%; last | 113; 126; 142 s | 97; 125; 185 s |
 | Queries sent; served | 6.1; 3.6 million | 5.8; 4.1 million. **The target of 4 million sent is missed.** |
 | `churn-10000.toml` | Not run | No failed call or violation; removal 88; 103; 105 s |
-| `churn-2500.toml` | No failed call or violation | Not run again |
+| `churn-2500.toml` | No failed call or violation | The same; removal 79; 134; 173 s |
 
 In `loss-2500.toml`, 91 of 5,222 lookups and 139 of 272 publishes still fail, without a violation, and they go on failing after the removals. So many dead replicas leave some keys without a quorum.
 The storm's first transmissions are 2.0 million for counts, 1.4 for probes of suspects, 0.8 for gossip and 0.7 for the census. Its 8 failed publishes were not traced, and no lookup fails.
@@ -61,8 +61,35 @@ The parts were not measured one by one, except as follows.
 - **Retransmissions of counts never happened under load,** because waiting requests kept the bucket full. They may now use a quarter of the polls' reserve. With that and the next two items, 5 batches took about 80 s instead of 100 s.
 - **A probe gap of one probe per member** was too short, since the table shrinks while the last batches wait (calculated). It is twice that.
 - **All floodfills verified the same reports first** once suspects were sorted by position. The order is random again. That was not why 1 in 20 runs of `LargeTableTest` with 120 of 200 crashed cut off a floodfill for up to 3 s.
-  Its census then needs most of the population, and now draws without repeats. The rate was not measured again.
+  Its census then needs most of the population, and now draws without repeats. Of 24 salts, none does now, and 2 do on `957d2c6a`.
 - **Sketches of position ranges** would take about 15 queries for 300 adjacent removals, against 28 for their pages (calculated), so they were not built.
+
+## An independent check
+
+Each figure is one simulated run of the membership protocol alone, against `957d2c6a`. Every run stayed within 300 queries in 10 s.
+
+**Bug 750.** A mass departure left 30 s or more between a member's only two probes, and all floodfills send the final one together. So the outages needed no careful timing.
+While other members crashed, 10 had two outages of 25 s, 25 s apart:
+
+| Table; crashed; loss | Of the 10, removed by some floodfill: `957d2c6a` | Without a second probe | With it |
+|---|---|---|---|
+| 300; 60; 5% | 0 | 9 | 0 |
+| 600; 120; 5% | 0 | 5 | 0 |
+| 800; 80; none | 0 | Not run | **5** (bug 751, open) |
+
+The second probe is now omitted only if it would be 30 s late. It costs no time: the crashed members are gone after 97 instead of 102 s among 300, and 120 instead of 133 s among 600.
+A rule by table size failed, because a table that shrank below 750 sent all its second probes between two batches.
+From 750 members on, the bound on all probes of one suspect leaves no room for an earlier probe. `957d2c6a` sent one after 30 to 40 s, whose cost in large tables was not measured again.
+
+**Bug 752, open.** With pauses of 20 s in every 30 s, and without the second probe, a tenth of the floodfills removed a running member that the others kept. One needed 62 s to list it again.
+For 2 s none of its write tables had that member, which acknowledged stores throughout (R8). No wrong answer was shown. The second probe removes this case, but not the slow return of a partial removal.
+
+| Other checks | Result |
+|---|---|
+| 150 floodfills: 10% loss with replies 0.5 to 1.5 s late; 5% loss with repeated pauses or one-way outages | No removal, as before |
+| 30 of 150 behind a one-way partition for 100 s, in each direction | They stop serving before they leave any write table, as before. |
+| The last router's return after `IsolationTest`'s partition of 33 of 100, 24 salts | Over 3 s in 17, against 14 before; at most 10.2 s, against 9.6 s. The test's 3 s never held in general. |
+| `MassRemovalTest`, 3 salts | The last of 540 tables is complete after 114, 116 and 128 s, so its limit of 120 s depends on the salt. |
 
 ## What remains
 
