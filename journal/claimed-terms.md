@@ -297,6 +297,9 @@ Every promise of the changed tests still has a test. These have become weaker:
 | `ErasedFloodfillsTest` | It counts the floodfills that have stored any claim, instead of this service's record. |
 | `UnknownReadersTest` | Bug 38's lost last record is tested with a private key file. With another key file, the service still becomes public. |
 
+Exploration seeds 1519 and 72000015 reported a false `REJECTED` (bug 770). A newer delegation's publish had failed after its claim, which retires the older key (T7), as an unsaved record did before terms. The history
+had only signed records, so the checker knew of no newer delegation. It now has each claim's term. Reporting `UNAVAILABLE` instead was rejected: the replicas keep the claim, so no retry of the older key can pass them.
+
 ## Costs and limits
 
 **Repair costs availability for changes.** The seats of a wide save and a repair read add up to 17. These are estimates, for independent failures and disjoint groups; shared members make all of them worse. Measure before fixing the number.

@@ -9,6 +9,7 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.OperationTracker;
 import net.redwater.netdb.core.client.TimeoutCause;
 import net.redwater.netdb.core.record.Identity;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
@@ -106,6 +107,10 @@ abstract class Publish implements PublishOperation.Listener {
     /** Stores {@code record}, which the call has just signed, in place of its earlier one. */
     final void storeRecord(SignedRecord record) {
         storeRecord(record, null);
+    }
+
+    final void reportClaim(Rank term) {
+        observer.claimListener().accept(term);
     }
 
     /** {@code claim} is the claim that has directly preceded the signature, if any. */

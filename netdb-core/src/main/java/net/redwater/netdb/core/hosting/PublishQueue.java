@@ -335,6 +335,7 @@ final class PublishQueue implements PublishOperation.Listener {
     private void startClaim(Rank term) {
         enterState(State.CLAIMING);
         servedCalls.addAll(waitingCalls);
+        waitingCalls.element().reportClaim(term);
         Backoff backoff =
                 new Backoff(context.environment().random(), INITIAL_CLAIM_BACKOFF_MILLIS, MAX_CLAIM_BACKOFF_MILLIS);
         claim = new PublishOperation(context, parts.signer(), backoff, host.term.signClaim(term), this);

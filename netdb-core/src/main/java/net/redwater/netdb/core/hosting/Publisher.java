@@ -401,11 +401,12 @@ public final class Publisher {
             ServicePublish.RoleCheck roleCheck,
             PublishObserver observer) {
         long sequenceNumber = callCount++;
-        PublishObserver callObserver = interceptor.apply(new PublishObserver(observer.signatureListener(), result -> {
-            pendingCalls.remove(sequenceNumber);
-            scheduleIdleCheck();
-            observer.callback().accept(result);
-        }));
+        PublishObserver callObserver = interceptor.apply(
+                new PublishObserver(observer.claimListener(), observer.signatureListener(), result -> {
+                    pendingCalls.remove(sequenceNumber);
+                    scheduleIdleCheck();
+                    observer.callback().accept(result);
+                }));
         ServicePublish call = new ServicePublish(
                 parts, Objects.requireNonNull(host), getQueue(), record, policy, roleCheck, callObserver);
         pendingCalls.put(sequenceNumber, call);

@@ -122,7 +122,7 @@ final class AvailabilityChecker {
                                         endMicros));
     }
 
-    /** A key has to be rejected once a later delegation has published (R1). */
+    /** A key may be rejected once a later delegation has signed a record or a claim, even if that publish has failed (R1). */
     private boolean isRetiredKeyRejection(Operation publish) {
         // A history keeps only a router's first messages.
         return publish.outcome() == Outcome.REJECTED
@@ -130,8 +130,9 @@ final class AvailabilityChecker {
                         || publish.message().equals(RejectionReason.DELEGATION_SUPERSEDED.name()))
                 && truth.getKeyHistory(publish.key())
                         .streamPublishes()
-                        .anyMatch(other -> ServiceKeys.isLaterDelegation(other.getRank(), publish.getRank())
-                                && other.startMicros() <= publish.endMicros() + allowanceMicros);
+                        .anyMatch(other ->
+                                ServiceKeys.isLaterDelegation(other.getRank().max(other.term()), publish.getRank())
+                                        && other.startMicros() <= publish.endMicros() + allowanceMicros);
     }
 
     private boolean isExpiryAmbiguous(Operation lookup, KeyHistory key) {

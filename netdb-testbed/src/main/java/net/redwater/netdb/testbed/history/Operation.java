@@ -14,7 +14,7 @@ import net.redwater.netdb.testbed.trace.LatencyParts;
  * @param bodyChecksum the CRC-32C of the body that was published or found, or 0
  * @param clockOffsetMillis the router's clock minus the host's at {@code endMicros}
  * @param message the reason of a failure, or empty
- * @param term that of the record, or {@link Rank#NONE}
+ * @param term that of the record, or of the last claim of a publish that signed no record, or {@link Rank#NONE}
  * @param latencyParts the causes of the time from {@code scheduledMicros} to {@code endMicros}, as far as they are known
  */
 public record Operation(
@@ -83,7 +83,7 @@ public record Operation(
 
     /** Returns the rank of the record that was published or found. */
     public Rank getRank() {
-        return term.hasTerm() ? term.withSequence(version) : TermRules.convertVersion(version);
+        return version != 0 && term.hasTerm() ? term.withSequence(version) : TermRules.convertVersion(version);
     }
 
     public boolean isFound() {

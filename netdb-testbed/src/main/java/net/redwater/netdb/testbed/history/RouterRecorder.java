@@ -179,8 +179,8 @@ public final class RouterRecorder implements NodeObserver {
                 key,
                 scheduledMicros,
                 body,
-                (versionListener, callback) ->
-                        observer.set(new PublishObserver(versionListener::handleSignature, callback)));
+                (versionListener, callback) -> observer.set(new PublishObserver(
+                        term -> versionListener.handleVersion(term, 0), versionListener::handleSignature, callback)));
         return attributeSaveToOwnRecord(Objects.requireNonNull(observer.get()));
     }
 
@@ -190,18 +190,19 @@ public final class RouterRecorder implements NodeObserver {
      */
     public static PublishObserver attributeSaveToOwnRecord(PublishObserver observer) {
         AtomicReference<SignedRecord> ownRecord = new AtomicReference<>();
-        return new PublishObserver(observer.signatureListener().andThen(ownRecord::set), result -> {
-            OperationResult ownResult = result;
-            if (result instanceof OperationResult.Saved saved) {
-                ownResult = new OperationResult.Saved(
-                        Objects.requireNonNullElse(ownRecord.get(), saved.record()), saved.confirmed());
-            } else if (result instanceof OperationResult.Unavailable unavailable
-                    && unavailable.heldBySeniors() != null
-                    && ownRecord.get() != null) {
-                ownResult = new OperationResult.Unavailable(unavailable.message(), null, ownRecord.get());
-            }
-            observer.callback().accept(ownResult);
-        });
+        return new PublishObserver(
+                observer.claimListener(), observer.signatureListener().andThen(ownRecord::set), result -> {
+                    OperationResult ownResult = result;
+                    if (result instanceof OperationResult.Saved saved) {
+                        ownResult = new OperationResult.Saved(
+                                Objects.requireNonNullElse(ownRecord.get(), saved.record()), saved.confirmed());
+                    } else if (result instanceof OperationResult.Unavailable unavailable
+                            && unavailable.heldBySeniors() != null
+                            && ownRecord.get() != null) {
+                        ownResult = new OperationResult.Unavailable(unavailable.message(), null, ownRecord.get());
+                    }
+                    observer.callback().accept(ownResult);
+                });
     }
 
     public void recordSnapshot(Map<RoutingKey, SignedRecord> records) {
@@ -324,6 +325,10 @@ public final class RouterRecorder implements NodeObserver {
     /** Replicas may hold every version that a publish has signed (R1), so each but the last is recorded as abandoned. */
     private void recordVersion(PendingOperation publish, Rank rank, long expiresAtMillis) {
         if (publish.hasVersion()) {
+            if (rank.isClaim()) {
+                // The signed record stays the version of the publish.
+                return;
+            }
             publishes.append(completeOperation(publish, Outcome.ABANDONED));
         }
         publish.setVersion(rank, expiresAtMillis);

@@ -288,6 +288,19 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void acceptsARejectionOnlyAfterAClaimOfALaterDelegation() {
+        OperationResult rejection = new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
+        run.addFailedClaim(10, TermRules.convertVersion(RETIRED_VERSION).generation());
+        run.addPublish(15, RETIRED_VERSION, rejection);
+        run.addFailedClaim(
+                20, TermRules.convertVersion(LATER_DELEGATION_VERSION).generation());
+        run.addPublish(30, RETIRED_VERSION + 1, rejection);
+
+        assertThat(run.checkHistory(0).findings().getDescriptions(FindingKind.WRONG_ANSWER))
+                .satisfiesExactly(description -> assertThat(description).contains("false REJECTED", "from 15.000 s"));
+    }
+
+    @Test
     void isNotExcusedByARollbackThatLeavesASave() {
         IntStream.range(0, 8).forEach(index -> run.addAcknowledgment(10, index, newVersion));
         run.addFault(ROLLBACK, 15, 16, 0);

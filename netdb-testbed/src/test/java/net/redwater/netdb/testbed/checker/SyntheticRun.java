@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.hosting.PublishObserver;
+import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.testbed.history.HostHistory;
 import net.redwater.netdb.testbed.history.KeyId;
@@ -159,6 +161,14 @@ final class SyntheticRun {
                                     SyntheticRecords.createRecord(version, toMicros(dateSecond) / 1000));
                             callback.accept(result);
                         });
+    }
+
+    /** Adds a publish that claims a term of {@code generation}, and fails before it signs a record. */
+    void addFailedClaim(double second, long generation) {
+        PublishObserver observer = getRecorderAt(second, PUBLISHER)
+                .beginPublish(SyntheticRecords.KEY, toMicros(second), SyntheticRecords.createBody(1));
+        observer.claimListener().accept(new Rank(generation, toMicros(second) / 1000, 1, 0));
+        observer.callback().accept(new OperationResult.Unavailable("timeout"));
     }
 
     /** Makes the floodfills older than the others, whose age falls with their index. */

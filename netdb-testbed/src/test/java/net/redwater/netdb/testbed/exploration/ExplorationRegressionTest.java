@@ -40,6 +40,13 @@ class ExplorationRegressionTest {
         assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
     }
 
+    /** A newer delegation's claim reaches a minority of the replicas, no record follows, and the older key is rejected (bug 770). */
+    @ParameterizedTest
+    @ValueSource(longs = {1519, 72000015})
+    void rejectionAfterAnUnsavedClaimIsNoViolation(long seed) {
+        assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
+    }
+
     /** Before a rotation, a later call is saved in the next epoch while an earlier call's store for that epoch is still deferred. */
     @Test
     void deferredStoreEndsWithTheSaveOfALaterVersion() {
