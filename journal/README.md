@@ -401,6 +401,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 542: a replica misses a store, and readers need a second attempt](bug-542-missed-store.md)
 - [Bug 630: after a restart of the network, one silent floodfill multiplies the attempts (open)](bug-630-provisional-search.md)
 - [Bug 740: three hostile seeds chose a new router's table for good (partly fixed)](bug-740-minority-of-seeds.md)
+- [Bug 780: the replay filter drops a new store, and readers need a second attempt](bug-780-replay-false-positives.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](bug-I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](bug-I-23-restarts-delete-nothing.md)

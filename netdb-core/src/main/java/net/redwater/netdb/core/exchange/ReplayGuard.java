@@ -25,10 +25,16 @@ final class ReplayGuard {
     private static final int MIN_FILTER_CAPACITY = 1 << 8;
     private static final int MAX_FILTER_CAPACITY = 1 << 19;
 
-    /** These give a full filter 6 false positives in a million. */
+    /**
+     * These give a full filter 0.3 false positives in a million. A false positive drops a query and all its retransmissions, so a
+     * replica misses a store (bug 780).
+     */
     private static final int BITS_PER_FINGERPRINT = 32;
 
-    private static final int PROBE_COUNT = 8;
+    private static final int PROBE_COUNT = 16;
+
+    /** That of a 64-bit linear congruential generator, whose high bits are the indexes of a fingerprint's probes. */
+    private static final long PROBE_MULTIPLIER = 6364136223846793005L;
 
     private final Clock clock;
     private final LongSupplier networkTimeMillis;
@@ -53,8 +59,10 @@ final class ReplayGuard {
         }
 
         boolean mayContain(long fingerprint) {
+            long probeState = fingerprint;
             for (int probe = 0; probe < PROBE_COUNT; probe++) {
-                int bitIndex = getBitIndex(fingerprint, probe);
+                probeState = advanceProbeState(probeState);
+                int bitIndex = getBitIndex(probeState);
                 if ((words[bitIndex / Long.SIZE] & (1L << bitIndex)) == 0) {
                     return false;
                 }
@@ -63,17 +71,23 @@ final class ReplayGuard {
         }
 
         void addFingerprint(long fingerprint, long nowMillis) {
+            long probeState = fingerprint;
             for (int probe = 0; probe < PROBE_COUNT; probe++) {
-                int bitIndex = getBitIndex(fingerprint, probe);
+                probeState = advanceProbeState(probeState);
+                int bitIndex = getBitIndex(probeState);
                 words[bitIndex / Long.SIZE] |= 1L << bitIndex;
             }
             count++;
             lastAdditionMillis = nowMillis;
         }
 
-        private int getBitIndex(long fingerprint, int probe) {
-            return ((int) fingerprint + probe * ((int) (fingerprint >>> Integer.SIZE) | 1))
-                    & (words.length * Long.SIZE - 1);
+        /** Double hashing would use only 25 bits of the fingerprint in the smallest filter, and its probe sequences overlap. */
+        private static long advanceProbeState(long probeState) {
+            return probeState * PROBE_MULTIPLIER + 1;
+        }
+
+        private int getBitIndex(long probeState) {
+            return (int) (((probeState >>> Integer.SIZE) * words.length * Long.SIZE) >>> Integer.SIZE);
         }
     }
 

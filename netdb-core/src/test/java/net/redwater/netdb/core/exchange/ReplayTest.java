@@ -141,6 +141,21 @@ class ReplayTest {
         assertThat(LongStream.of(early)).noneMatch(guard::addFingerprint);
     }
 
+    /** Bug 780. A guard for 20,000 queries has over ten small filters, and the false positives of all of them add up. */
+    @Test
+    void smallFiltersDropFewerThanTenNewQueriesInAMillion() {
+        SplittableRandom random = new SplittableRandom(1);
+        long droppedCount = 0;
+        for (int guardIndex = 0; guardIndex < 100; guardIndex++) {
+            ReplayGuard guard = new ReplayGuard(network.scheduler, network.scheduler::getWallTimeMillis, SKEW_MILLIS);
+            droppedCount += random.longs(20_000)
+                    .filter(fingerprint -> !guard.addFingerprint(fingerprint))
+                    .count();
+        }
+
+        assertThat(droppedCount).as("false positives in 2,000,000 queries").isLessThan(20);
+    }
+
     @Test
     void floodFromOneSourceIsRefusedAndOtherSourcesAreAnswered() {
         Endpoint floodSource = Endpoint.ofIpv4(0x0a7f0001, 1);
