@@ -165,7 +165,8 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [key, udp, opted_in_at, senior, candidate, reply_state, clustered, min_version, max_version]
+                      required:
+                        [key, udp, opted_in_at, senior, candidate, reply_state, clustered, min_version, max_version]
                       properties:
                         key: { $ref: "#/components/schemas/RouterKey" }
                         udp: { type: string }
