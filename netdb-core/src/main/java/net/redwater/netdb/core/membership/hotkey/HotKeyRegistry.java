@@ -16,6 +16,7 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.RoutingKey;
+import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.wire.ByteReader;
 
 /**
@@ -85,10 +86,14 @@ public final class HotKeyRegistry {
     private final Map<Integer, Entry> entriesByPrefix = new TreeMap<>();
     private final HotKeySubscribers subscribers;
     private final LeakyBucket recentCrowds;
+    private final Counter acceptedCrowds;
     private long newKeysEndMillis = Long.MIN_VALUE;
 
     public HotKeyRegistry(MembershipContext context, LocalRoster local) {
         this.context = context;
+        acceptedCrowds = context.environment()
+                .metrics()
+                .getCounter("hot_key_crowds", "Reports of a sudden crowd that this floodfill has accepted.");
         this.local = local;
         subscribers = new HotKeySubscribers(context.environment());
         recentCrowds = new LeakyBucket(CROWDS_PER_MILLISECOND, context.getMonotonicMillis());
@@ -254,7 +259,7 @@ public final class HotKeyRegistry {
         }
         if (isCrowd) {
             recentCrowds.addAmount(1, nowMillis);
-            context.incrementCounter("hot_key_crowds", "Reports of a sudden crowd that this floodfill has accepted.");
+            acceptedCrowds.increment();
         }
         if (isCrowd
                 || (previous != null && previous.assumed() && previous.level() - level >= MIN_PUSHED_LEVEL_CHANGE)) {
