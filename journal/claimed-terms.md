@@ -299,6 +299,7 @@ Every promise of the changed tests still has a test. These have become weaker:
 
 Exploration seeds 1519 and 72000015 reported a false `REJECTED` (bug 770). A newer delegation's publish had failed after its claim, which retires the older key (T7), as an unsaved record did before terms. The history
 had only signed records, so the checker knew of no newer delegation. It now has each claim's term. Reporting `UNAVAILABLE` instead was rejected: the replicas keep the claim, so no retry of the older key can pass them.
+In seed 1231 the older key had already sent its record, so it reported the retirement as `UNAVAILABLE`. The checker accepts that one message under the same condition.
 
 ## Costs and limits
 

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes the records of one service or router. Every callback runs within 10 s, unless the router stops. */
 public final class Publisher {
+    /** Takes the place of a retired key's rejection if the call has already sent its record. */
+    public static final OperationResult.Unavailable RETIRED_AFTER_SIGNATURE = new OperationResult.Unavailable(
+            "a newer key has claimed the service since this record was sent, and either record may take effect");
+
     private static final long INITIAL_ATTEMPT_INTERVAL_MILLIS = 400;
     private static final long MAX_ATTEMPT_INTERVAL_MILLIS = 6400;
 

@@ -22,8 +22,6 @@ final class ServicePublish extends Publish {
             new OperationResult.Unavailable("a later call on this router uses another key of the service");
     private static final OperationResult DELEGATED_AGAIN = new OperationResult.Unavailable(
             "a delegation that was issued after this withdrawal began has published; withdraw again to retire it too");
-    private static final OperationResult RETIRED_AFTER_SIGNATURE = new OperationResult.Unavailable(
-            "a newer key has claimed the service since this record was sent, and either record may take effect");
 
     /** Lets a call get the more specific result of the lookup, claim or later call for which it waits. */
     private static final long RESULT_GRACE_MILLIS =
@@ -166,7 +164,7 @@ final class ServicePublish extends Publish {
         }
         if (host.isKeyRetired()) {
             return hasSigned() && !host.isKeyRetiredByRecord()
-                    ? RETIRED_AFTER_SIGNATURE
+                    ? Publisher.RETIRED_AFTER_SIGNATURE
                     : new OperationResult.Rejected(RejectionReason.DELEGATION_SUPERSEDED);
         }
         if (reason != null) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.testbed.history.KeyId;
 import net.redwater.netdb.testbed.history.Operation;
@@ -125,9 +126,10 @@ final class AvailabilityChecker {
     /** A key may be rejected once a later delegation has signed a record or a claim, even if that publish has failed (R1). */
     private boolean isRetiredKeyRejection(Operation publish) {
         // A history keeps only a router's first messages.
-        return publish.outcome() == Outcome.REJECTED
-                && (publish.message().isEmpty()
-                        || publish.message().equals(RejectionReason.DELEGATION_SUPERSEDED.name()))
+        boolean reportsRetirement = publish.outcome() == Outcome.REJECTED
+                ? publish.message().isEmpty() || publish.message().equals(RejectionReason.DELEGATION_SUPERSEDED.name())
+                : publish.message().equals(Publisher.RETIRED_AFTER_SIGNATURE.message());
+        return reportsRetirement
                 && truth.getKeyHistory(publish.key())
                         .streamPublishes()
                         .anyMatch(other ->

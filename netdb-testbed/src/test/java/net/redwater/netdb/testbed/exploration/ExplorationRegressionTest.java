@@ -40,9 +40,9 @@ class ExplorationRegressionTest {
         assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
     }
 
-    /** A newer delegation's claim reaches a minority of the replicas, no record follows, and the older key is rejected (bug 770). */
+    /** A newer delegation's claim reaches a minority of the replicas, no record follows, and the older key is rejected (bug 770). In 1231 it has already signed. */
     @ParameterizedTest
-    @ValueSource(longs = {1519, 72000015})
+    @ValueSource(longs = {1231, 1519, 72000015})
     void rejectionAfterAnUnsavedClaimIsNoViolation(long seed) {
         assertThat(ScenarioExplorer.checkSeed(seed)).isEmpty();
     }
