@@ -96,3 +96,6 @@ Founders with a recovery are exempt, so that it takes effect at once. Founders w
 - Identities that wait 30 probations have full votes. Only the limits per address prefix bound their number.
 - A side with most members and under a third of the voters stops, which the checker reports as failed calls.
 - Bugs 18, 330 and 430 now need voters in the roles that any member could take before, but are not closed. The tests of 257, 330, 430, 461 and 463 still fail as expected.
+
+**Bug 702, open and not traced.** In a grown network whose partition has under a third of the members but a third of the voters, the checker reported 502 violations of promise 3 and 18 of the save quorum, although no poll
+showed a removal. `RemovalEstimator.massOutages` counts members, so it probably assumes a removal that the voters block. `scenarios/voter-third.toml` reproduces it.

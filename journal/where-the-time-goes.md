@@ -161,6 +161,27 @@ Six runs of `redwater-quarter.toml` on the same 32 machines, in the order of the
 **The second cluster's difference was the machines.** In each pair the run with less stolen time has the lower p99, whichever commit it is. At equal steal the two are within
 about 100 ms, and after the crash within 2%. The failures of seed 11 are keys without a quorum: the examples have 4 or 5 faulty members in each group.
 
+## Fourth cluster: `957d2c6a` and `878b1cff`, alternating
+
+The later commit has the changes for [stalls](stalling-hosts.md), [crashes](pipelined-attempts.md) and [crowds](sudden-crowds.md), claimed terms, and the new removals. Six runs of `redwater-quarter.toml` on 32 other
+machines, in the order of the table, held for 56 core-hours. One or two hosts lost 41 to 65% of their time in every run. No answer was wrong.
+
+| Seed | Commit | Mean stolen, percent | Peak: p50; p99 | Echoes' p99 | Crowd: p99 | After the crash: p99; failed | Publish: p50 |
+|---|---|---|---|---|---|---|---|
+| 21 | 878b1cff | 7.2 | 512; **860** | 742 | 1,180 | 1,884; 2,929 | 1,154 |
+| 21 | 957d2c6a | 10.2 | 532; 1,286 | 1,111 | 1,335 | 3,178; 2,931 | 1,826 |
+| 22 | 957d2c6a | 10.2 | 528; 1,114 | 893 | 1,028 | 2,310; 5 | 1,780 |
+| 22 | 878b1cff | 11.5 | 537; **1,020** | 896 | 1,229 | **4,489; 203** | 1,240 |
+| 23 | 878b1cff | 11.4 | 528; **950** | 854 | 1,311 | 1,860; 1 | 1,205 |
+| 23 | 957d2c6a | 10.0 | 528; 1,081 | 848 | 1,098 | 1,991; 0 | 1,739 |
+
+- **The peak gains about a tenth.** Seeds 22 and 23 have equal echoes, and gain 8 and 12%. The p99 is 1.11 to 1.16 times the echoes', from 1.16 to 1.28. Further attempts fell from 534 to 669 ms of the slowest 1% to 127 to 441.
+- **A crowd of 3,000 a second is about 200 ms slower** on those two seeds. The replicas could have served it directly, and the push sends it to proxies, whose batches are 200 to 280 ms of its tail.
+- **After the crash the result is mixed.** Seed 22 saturated the machines: its echoes had a p99 of 2,388 ms, against 1,428 for the older commit, and a success took 40.8 datagrams against 35.6. It had 12 violations of availability, and seed 23
+  one; the older commit had none. One run cannot tell whether the machines or our further datagrams came first, but [the simulator](stalling-hosts.md) also fails more lookups at saturation since the slack lasts longer.
+- Seed 21's failures are equal in both, so they are keys without a quorum.
+- The JVMs used 2 to 9% more CPU per lookup.
+
 ## What stands in the way, largest first
 
 1. **Relays and replicas on stalling hosts:** 29 to 37% of the tail at the peak is their queues, and another 25 to 34% is retries. Pools rank tunnels by their minimum round trip, which a stall does not raise. The stalls
