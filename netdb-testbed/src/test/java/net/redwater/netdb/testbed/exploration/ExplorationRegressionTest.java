@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -23,7 +22,6 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -54,13 +52,8 @@ class ExplorationRegressionTest {
     }
 
     @Test
-    @KnownIssue(bug = "520", failure = "failure with the trigger", maxRunCount = 30)
     void publishJustAfterASharedBackwardStepIsSaved() {
-        Optional<SeedFailure> failure = ScenarioExplorer.checkSeed(6124);
-
-        assertThat(failure.filter(other -> other.knownBug() != KnownBug.SHARED_BACKWARD_STEP))
-                .isEmpty();
-        assertThat(failure).as("failure with the trigger").isEmpty();
+        assertThat(ScenarioExplorer.checkSeed(6124)).isEmpty();
     }
 
     @Test
