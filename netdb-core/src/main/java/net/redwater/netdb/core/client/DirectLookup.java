@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests of a lookup that asks the key's replicas themselves. */
 final class DirectLookup {
 
-    private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
+    static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
 
     /** A query and its pull each pass two queues. The tunnel's round trip then measures other queues, and is no estimate of theirs. */
     private static final long CONGESTED_FAN_OUT_TIMEOUT_MILLIS = 2 * MIN_FAN_OUT_TIMEOUT_MILLIS;

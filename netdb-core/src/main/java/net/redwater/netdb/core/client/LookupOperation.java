@@ -48,6 +48,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private final ClientContext context;
     private final LookupTarget target;
     private final boolean earlyLastKnown;
+    private final boolean precedesStore;
     private final VersionMemory.Slot versionSlot;
     private final Consumer<SignedRecord> recordObserver;
     private final Consumer<OperationResult> callback;
@@ -85,6 +86,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         this.context = context;
         target = request.target();
         earlyLastKnown = request.earlyLastKnown();
+        precedesStore = request.precedesStore();
         this.versionSlot = versionSlot;
         this.startMillis = startMillis;
         this.recordObserver = recordObserver;
@@ -180,11 +182,14 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return direct.createRequest(attempt, groups, rolledBack, context.lane().isCongested());
     }
 
-    /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). */
+    /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). A publish cannot afford to wait. */
     @Override
     public OptionalLong getFanOutMillis(Attempt attempt) {
-        return proxied != null && proxied.hasSent(attempt)
-                ? OptionalLong.of(proxied.getFanOutMillis(attempt))
+        if (proxied != null && proxied.hasSent(attempt)) {
+            return OptionalLong.of(proxied.getFanOutMillis(attempt));
+        }
+        return precedesStore && attempt.index() == 0
+                ? OptionalLong.of(DirectLookup.MIN_FAN_OUT_TIMEOUT_MILLIS)
                 : OptionalLong.empty();
     }
 

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import net.redwater.netdb.core.client.AttemptScheduler;
 import net.redwater.netdb.core.client.ClientContext;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.client.LookupRequest;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.client.ResultTimeCheck;
 import net.redwater.netdb.core.client.VersionMemory;
@@ -115,7 +116,7 @@ final class RecordProbe {
             Consumer<Version> callback, BiConsumer<OperationResult, @Nullable Version> failureCallback) {
         long previousReadCount = readCount;
         long startMillis = context.getMonotonicMillis();
-        return client.lookup(target, result -> {
+        return client.lookup(new LookupRequest(target, false, true), result -> {
             SignedRecord readRecord = readCount > previousReadCount ? lastReadRecord : null;
             Version version = readRecord != null && isAbsenceWithheld(result, readRecord, startMillis)
                     ? new Version(readRecord.getStamp(), 0, 0, readRecord)
