@@ -51,3 +51,9 @@ that refund and 5% with it gave the same p99 (1,525 and 1,528 ms) and no failure
 
 None of them can go for free, although counts of 2 are weak evidence. Without the hedge when time runs out, the scenario of bug I-46 failed 235 instead of 277 lookups after its surge in 12 seeds, and at
 3 times the load 1,073 instead of 1,160 in 60. So it costs where every run fails. It stays, because it [halved](calls-after-a-surge.md) the rare failures of milder surges, which we did not rerun.
+
+## A host's lookup
+
+Exploration seed 566 failed a private publish in a surge. Its lookup's first attempt was lost. The pool had built a second tunnel after 2.8 s, but late direct lookups were not hedged, so the lookup waited another 0.8 s
+until it was overdue, and the store had 2.9 s left. A host's lookup now hedges its first attempt, as its claim and its store do. Letting the store take the tunnel that had served the lookup did not save that publish, and was dropped.
+The gain is shown on that seed only.

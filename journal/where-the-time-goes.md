@@ -23,7 +23,8 @@ Question 4 stayed open, and needs only the same load per machine, so a third clu
 
 One question needs 1,000 one-core machines, where a router is nearly alone on its host, as a volunteer's is:
 
-7. Does `scenarios/redwater.toml` meet its targets there now, and what is its tail made of? The [last such run](thousand-machines.md) was not traced.
+7. Does `scenarios/redwater.toml` meet its targets there now, and what is its tail made of? The [last such run](thousand-machines.md) was not traced. No more than 500
+   machines were available, so that run is still to do, and half of it ran instead.
 
 ## Method
 
@@ -182,14 +183,49 @@ machines, in the order of the table, held for 56 core-hours. One or two hosts lo
 - Seed 21's failures are equal in both, so they are keys without a quorum.
 - The JVMs used 2 to 9% more CPU per lookup.
 
+## 500 one-core machines: `b5e5a1d3`
+
+One run of `redwater-half.toml` with `--setup 120s`: 10,000 routers, 1,250 floodfills, 75,000 services, 20,000 lookups a second and all 120 Sybils. The machines were held for 228 core-hours.
+No answer was wrong, no acknowledged record was lost, and no service lapsed. The earlier run had twice the machines, another placement and other hardware, so the comparison is loose.
+
+| From s | Phase | p50; p99 of successes | Times the limit of 674 ms | Echoes' p99 | Failed lookups; publishes | 1,000 machines, `2590ffc`: p99; failed lookups |
+|---|---|---|---|---|---|---|
+| 0 | Silent floodfills and churn | 514; **889** | 1.32 | 806 | 0; 0 | 1,458; 0 |
+| 120 | Fresh Sybils | 512; **909** | 1.35 | 802 | 0; 0 | 1,343; 2 |
+| 360 | Rotation | 514; 971 | 1.44 | 839 | 83; 2 | 1,671; 2 |
+| 400 | Aged Sybils | 516; **2,884** | 4.28 | 1,143 | **9,210; 4,276** | 1,655; 23 |
+
+The whole run has a p99 of 1,609 ms and 2,365 violations, all of availability or lateness. A lookup took 30.3 datagrams, 8,639 bytes and 6.0 ms of CPU. The busiest floodfill sent 287 KB/s.
+
+| Part of the slowest 1%, mean ms | Silent floodfills | Aged Sybils |
+|---|---|---|
+| Link delay | 417 | 333 |
+| A further attempt, after an insufficient response | 134 | 2,922 |
+| A further attempt, after silence or a refusal | 76 | 1,082 |
+| The real network, queues and late timers | 206 | 220 |
+| Proxies' batches and attestations | 22 | 899 |
+| The wait for the quorum, the last relay's timeout and cell repair | 219 | Over 214 |
+| Waiting at the origin | Under 15 | 317 |
+| Sum, with smaller parts | 1,110 | 6,171 |
+
+The median machine computed for 21% of the time, was in the kernel for 29%, waited for its disk for 1%, lost 3% to the hypervisor and was idle for 44%. The worst was idle for 5%.
+
+**The aged Sybils cause an overload of 90 s, which the earlier run did not have (bug 691, not traced).** Every failed lookup began between 395 and 490 s, and the p99 stayed near 1,200 ms afterwards.
+
+- 5,580 of the failures are of rank 2. The placement is harsher: after the rotation the second group of Sybils also has the 8 closest of a further hot key, whose seniors include 3 silent floodfills.
+- 1,239 failed lookups are violations, so keys inside the precondition failed too. Half of the failures are `BUSY`, and the worst host dropped 211 datagrams a second on average.
+- Failed publishes continued beyond that time, with "too few replicas answered".
+- Suspects, all new since the earlier run: captured hot keys now stay on their seniors, which then serve all proxies; weak reads are pipelined; and pushes of hot keys, 1.9 million datagrams in all.
+
+**The setup overloaded the machines too.** It ended on half of the hosts at 93 s, on 90% at 113 s and on the last at 159 s, and about 42,000 first publishes failed, mostly `BUSY`. The earlier run had saved all services by 95 s. A first publish is now a
+claim and a store, where the testbed then sent a store alone.
+
 ## What stands in the way, largest first
 
-1. **Relays and replicas on stalling hosts:** 29 to 37% of the tail at the peak is their queues, and another 25 to 34% is retries. Pools rank tunnels by their minimum round trip, which a stall does not raise. The stalls
-   move between hosts within minutes, so the ranking needs recent, high quantiles.
-2. **After a crash, keys with dead replicas** are asked through one tunnel after another. That is over half of the tail, until the removal.
-3. **0.2 to 0.3% of the lookups keep failing after the removals.** Not traced; keys that lost their quorum are the likely cause.
-4. **A sudden crowd** still fails lookups in its first seconds.
-5. **CPU:** a machine saturates between 75,000 and 116,000 lookups a second for the network. Our event loops are about half of its busy time; most of the rest is the tunnelled network, which no change of ours can remove except by
+1. **Aged Sybils beside hot keys** overload their seniors: the only phase on one-core machines that misses 1,000 ms. Reproduce it in the simulator with `redwater-half.toml` and a processor model, then turn off the three suspects singly.
+2. **After a crash,** the p99 is about 1.9 s where the machines do not saturate. About 1,000 ms of its tail is the first attempt on a dead tunnel, and 500 a read that needs a second tunnel. Keys without a quorum fail until they are repaired.
+3. **Saturation.** The longer slack and the pipelines add datagrams when machines are nearly full; see the fourth cluster's seed 22.
+4. **Stalling hosts.** The peak is at 1.10 to 1.16 times the echoes' p99. [An oracle for the choice of tunnels](stalling-hosts.md) would gain only about 40 ms more.
+5. **A sudden crowd** no longer fails lookups in the simulator, but its p99 is 2 to 3 s.
+6. **CPU:** a machine saturates between 75,000 and 116,000 lookups a second for the network. Our event loops are about half of its busy time; most of the rest is the tunnelled network, which no change of ours can remove except by
    sending fewer datagrams.
-
-The floor of these machines, a p99 of 1,489 to 2,024 ms, is itself above the target of 950 ms. A lookup can reach that only by avoiding the slow hosts, and not at all if it begins on one.
