@@ -55,5 +55,6 @@ None of them can go for free, although counts of 2 are weak evidence. Without th
 ## A host's lookup
 
 Exploration seed 566 failed a private publish in a surge. Its lookup's first attempt was lost. The pool had built a second tunnel after 2.8 s, but late direct lookups were not hedged, so the lookup waited another 0.8 s
-until it was overdue, and the store had 2.9 s left. A host's lookup now hedges its first attempt, as its claim and its store do. Letting the store take the tunnel that had served the lookup did not save that publish, and was dropped.
+until it was overdue, and the store had 2.9 s left. A host's lookup now hedges its first attempt through an unused tunnel, once its last relay's shortest timeout has passed. The first form hedged after 600 ms, also through the same tunnel: with two silent replicas
+it repeated nearly every lookup, and seed 1338 failed two publishes. Letting the store take the tunnel that had served the lookup did not save that publish, and was dropped.
 The gain is shown on that seed only.

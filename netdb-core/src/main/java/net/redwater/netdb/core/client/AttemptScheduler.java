@@ -63,6 +63,11 @@ public final class AttemptScheduler {
         @Nullable
         Request createRequest(Attempt attempt);
 
+        /** Returns the time after the start of {@code attempt} from which it is worth a hedge through a tunnel that has no attempt yet. */
+        default OptionalLong getUnusedTunnelDelayMillis(Attempt attempt) {
+            return OptionalLong.empty();
+        }
+
         /** Returns how long the last relay usually takes for the latest attempt, if a later response is worth a hedge. */
         default OptionalLong getFanOutMillis(Attempt attempt) {
             return OptionalLong.empty();
@@ -122,6 +127,9 @@ public final class AttemptScheduler {
 
     /** Whether an attempt was refused, so that overload is the likely cause of any silence. */
     private boolean refused;
+
+    /** From this monotonic time the latest attempt is late, if the pool offers an unused tunnel. */
+    private long unusedTunnelMillis = Long.MAX_VALUE;
 
     /** {@code ticket} may already hold the first permit. */
     AttemptScheduler(ClientContext context, Operation operation, Settings settings, AttemptQueue.Ticket ticket) {
@@ -303,7 +311,10 @@ public final class AttemptScheduler {
                 && context.admission().getPressure() == 0) {
             return Evidence.DEADLINE;
         }
-        boolean late = nowMillis >= dueMillis || attempts.isLatestWithdrawn();
+        boolean late = nowMillis >= dueMillis
+                || attempts.isLatestWithdrawn()
+                || (nowMillis >= unusedTunnelMillis
+                        && !context.tunnels().getTunnels().stream().allMatch(attempts::hasUsed));
         return late && !refused && context.lane().hasSlack() ? Evidence.DELAY : null;
     }
 
@@ -314,8 +325,9 @@ public final class AttemptScheduler {
     /** Waits until the latest attempt is overdue, or until the next time at which a hedge becomes due. */
     private void setResponseTimer(long nowMillis) {
         long atMillis = attempts.getOverdueMillis();
-        for (long hedgeMillis :
-                new long[] {dueMillis, deadlineHedgeMillis, Math.max(attempts.getLossMillis(), getRepeatMillis())}) {
+        for (long hedgeMillis : new long[] {
+            dueMillis, unusedTunnelMillis, deadlineHedgeMillis, Math.max(attempts.getLossMillis(), getRepeatMillis())
+        }) {
             atMillis = hedgeMillis > nowMillis ? Math.min(atMillis, hedgeMillis) : atMillis;
         }
         setTimer(atMillis);
@@ -384,6 +396,10 @@ public final class AttemptScheduler {
         dueMillis = fanOutMillis.isPresent()
                 ? attempt.startMillis() + roundTripMillis + fanOutMillis.getAsLong()
                 : deadlineMillis;
+        OptionalLong unusedTunnelDelayMillis = operation.getUnusedTunnelDelayMillis(attempt);
+        unusedTunnelMillis = unusedTunnelDelayMillis.isPresent()
+                ? attempt.startMillis() + unusedTunnelDelayMillis.getAsLong()
+                : Long.MAX_VALUE;
         if (settings.rank() == AttemptQueue.Rank.LOOKUP) {
             deadlineHedgeMillis = Math.max(
                     deadlineMillis - OPERATION_TIMEOUT_MILLIS / 2,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests of a lookup that asks the key's replicas themselves. */
 final class DirectLookup {
 
-    static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
+    private static final long MIN_FAN_OUT_TIMEOUT_MILLIS = 600;
 
     /** A query and its pull each pass two queues. The tunnel's round trip then measures other queues, and is no estimate of theirs. */
     private static final long CONGESTED_FAN_OUT_TIMEOUT_MILLIS = 2 * MIN_FAN_OUT_TIMEOUT_MILLIS;
@@ -180,10 +180,14 @@ final class DirectLookup {
         long slowRoundTripMillis = roundTripMillis * 3 / 2;
         long availableMillis = attempt.deadlineMillis() - attempt.startMillis() - slowRoundTripMillis;
         // The tunnel's three links take about as long as a query, the pull of its attachment, and one retransmission.
-        long minTimeoutMillis = Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, roundTripMillis);
+        long minTimeoutMillis = computeMinTimeoutMillis(roundTripMillis);
         long maxTimeoutMillis = congested
                 ? CONGESTED_FAN_OUT_TIMEOUT_MILLIS
                 : Math.min(Request.MAX_TIMEOUT_MILLIS, Math.max(minTimeoutMillis, slowRoundTripMillis));
         return (int) Math.min(maxTimeoutMillis, Math.max(minTimeoutMillis, availableMillis));
+    }
+
+    static long computeMinTimeoutMillis(long roundTripMillis) {
+        return Math.max(MIN_FAN_OUT_TIMEOUT_MILLIS, roundTripMillis);
     }
 }

@@ -182,14 +182,20 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return direct.createRequest(attempt, groups, rolledBack, context.lane().isCongested());
     }
 
-    /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). A publish cannot afford to wait. */
+    /** A direct response is late mostly because replicas are, and a hedge would ask the same ones (journal/hedges.md). */
     @Override
     public OptionalLong getFanOutMillis(Attempt attempt) {
-        if (proxied != null && proxied.hasSent(attempt)) {
-            return OptionalLong.of(proxied.getFanOutMillis(attempt));
-        }
+        return proxied != null && proxied.hasSent(attempt)
+                ? OptionalLong.of(proxied.getFanOutMillis(attempt))
+                : OptionalLong.empty();
+    }
+
+    /** A publish cannot afford to wait until the attempt is overdue. So it hedges once a last relay could have timed out. */
+    @Override
+    public OptionalLong getUnusedTunnelDelayMillis(Attempt attempt) {
+        long roundTripMillis = attempt.tunnel().getRoundTripMillis();
         return precedesStore && attempt.index() == 0
-                ? OptionalLong.of(DirectLookup.MIN_FAN_OUT_TIMEOUT_MILLIS)
+                ? OptionalLong.of(roundTripMillis + DirectLookup.computeMinTimeoutMillis(roundTripMillis))
                 : OptionalLong.empty();
     }
 
