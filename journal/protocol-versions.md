@@ -101,3 +101,9 @@ The cost is that a roster of 2,500 shows an upgrade or a downgrade up to 83 minu
 | A changed stored time in `state.db` | Its checksum deletes the row. The fuzz test's "set back by 104453604629 s" arises only because it edits rows after that check. |
 
 **Not fixed.** A floodfill that crashes while its changed entry spreads is removed up to 40 s later, because a new entry restarts the removal delay.
+
+## Room for fields in the largest query
+
+`RollingUpgradeIT` failed intermittently: a router of the later release threw on its event loop and never became healthy. It happened only if that router needed a roster delta after its restart.
+That query has 1,019 bytes, the limit of 1,024 included the fields, and the test's field takes 6. So no later release could have added a field to every query. The limit now excludes the fields, and any query
+has room for 64 bytes of them. A smaller sketch would have fixed only this query, and would decode fewer changes. `LaterReleaseTest.largestQueryHasRoomForFields` fails without the change.

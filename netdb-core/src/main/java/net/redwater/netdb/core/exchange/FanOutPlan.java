@@ -86,7 +86,7 @@ record FanOutPlan(
     static int checkPayloadLength(int length) {
         int overheadBytes = RequestCipher.PAYLOAD_OVERHEAD_BYTES;
         return Varints.checkLength(
-                "sealed payload", length, overheadBytes + 1, overheadBytes + Request.MAX_PAYLOAD_BYTES);
+                "sealed payload", length, overheadBytes + 1, overheadBytes + Request.MAX_EXTENDED_PAYLOAD_BYTES);
     }
 
     byte[] encode() {

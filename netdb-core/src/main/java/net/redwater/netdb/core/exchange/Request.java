@@ -33,8 +33,14 @@ public record Request(
     public static final int MAX_ATTACHMENTS = MAX_TARGETS;
     public static final int MAX_TIMEOUT_MILLIS = 3000;
 
-    /** The largest payload of a query or a reply. */
+    /** The largest payload of a reply with its extensions, and of a query without them. */
     public static final int MAX_PAYLOAD_BYTES = 1024;
+
+    /** Even the largest query has room for this many bytes of a later release's fields. */
+    static final int RESERVED_EXTENSION_BYTES = 64;
+
+    /** The largest payload of a query with its extensions and their length. */
+    static final int MAX_EXTENDED_PAYLOAD_BYTES = MAX_PAYLOAD_BYTES + RESERVED_EXTENSION_BYTES + 1;
 
     /** The largest attachment or upload. */
     public static final int MAX_BLOB_BYTES = 6144;
@@ -47,7 +53,8 @@ public record Request(
         requireInRange("upload length", upload == null ? 0 : upload.length, 0, MAX_BLOB_BYTES);
         requireInRange("timeoutMillis", timeoutMillis, 1, MAX_TIMEOUT_MILLIS);
         for (Target target : targets) {
-            requireInRange("payload length", target.encodePayload().length, 1, MAX_PAYLOAD_BYTES);
+            requireInRange("payload length", target.payload().length, 1, MAX_PAYLOAD_BYTES);
+            requireInRange("extended payload length", target.encodePayload().length, 1, MAX_EXTENDED_PAYLOAD_BYTES);
         }
         targets = List.copyOf(targets);
         rules = List.copyOf(rules);

@@ -43,6 +43,33 @@ class LaterReleaseTest {
     }
 
     @Test
+    void largestQueryHasRoomForFields() {
+        Extensions fields = Extensions.NONE.withField(200, new byte[Request.RESERVED_EXTENSION_BYTES - 2]);
+        byte[] attachment = network.generateBytes(2000);
+        network.setHandler(1, request -> {
+            request.setReplyExtensions(request.getExtensions());
+            request.reply(new byte[0], attachment);
+        });
+        Request request = Request.createSingle(
+                        network.floodfills.get(0).getContact(),
+                        Arrays.copyOf(ExchangeNetwork.PAYLOAD, Request.MAX_PAYLOAD_BYTES),
+                        3000)
+                .withExtensions(fields);
+
+        // The last two have the target's address token, which makes the query larger.
+        for (Response response : List.of(
+                network.sendDirect(request),
+                network.sendRelayed(request),
+                network.sendDirect(request),
+                network.sendRelayed(request))) {
+            assertThat(response.replies()).singleElement().satisfies(reply -> {
+                assertThat(reply.extensions()).isEqualTo(fields);
+                assertThat(reply.attachment()).isEqualTo(attachment);
+            });
+        }
+    }
+
+    @Test
     void handlerThatIgnoresAFieldDoesNotReturnIt() {
         network.setHandler(8, request -> request.reply(request.getPayload(), null));
 
