@@ -75,7 +75,7 @@ final class Parsers {
                     "core.attestation.ProxyAnswer#decode",
                     "core.floodfill.ReconcileQuery#decode",
                     "core.floodfill.ReconcileReply#decode",
-                    "core.floodfill.Coverage#decode",
+                    "core.catchup.Coverage#decode",
                     "core.floodfill.FetchQuery#decode",
                     "core.floodfill.CounterQuery#decode",
                     "core.floodfill.BucketDigests#read",

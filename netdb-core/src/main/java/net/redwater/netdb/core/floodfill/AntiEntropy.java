@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.catchup.PeerSessions;
+import net.redwater.netdb.core.catchup.SessionReport;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Schedules the sessions with every peer, one at a time per peer. Periodic ones repair whatever floods missed well within 60 s
  * (promise 3). A catch-up only brings sessions forward, and reads their reports.
  */
-final class AntiEntropy {
+final class AntiEntropy implements PeerSessions {
     private static final long PERIOD_MILLIS = 40_000;
     private static final long MIN_RETRY_DELAY_MILLIS = 500;
     private static final long MAX_RETRY_DELAY_MILLIS = 30_000;
@@ -32,30 +34,30 @@ final class AntiEntropy {
     private final Environment environment;
     private final Reconciler reconciler;
     private final BooleanSupplier isCoverageNeeded;
-    private final Runnable sessionListener;
     private final Map<Long, Peer> peersByPosition = new LinkedHashMap<>();
     private ReplicaRange range = ReplicaRange.EMPTY;
+    private Runnable sessionListener = () -> {};
     private long reportRevision;
     private boolean firstReportsUrgent;
 
-    /** {@code sessionListener} runs after each session, whether it succeeded or not. */
-    AntiEntropy(
-            Environment environment,
-            Reconciler reconciler,
-            BooleanSupplier isCoverageNeeded,
-            Runnable sessionListener) {
+    AntiEntropy(Environment environment, Reconciler reconciler, BooleanSupplier isCoverageNeeded) {
         this.environment = environment;
         this.reconciler = reconciler;
         this.isCoverageNeeded = isCoverageNeeded;
-        this.sessionListener = sessionListener;
     }
 
-    ReplicaRange getRange() {
+    @Override
+    public void setSessionListener(Runnable listener) {
+        sessionListener = listener;
+    }
+
+    @Override
+    public ReplicaRange getRange() {
         return range;
     }
 
-    /** Sets what later sessions copy, and from whom. */
-    void setPeers(ReplicaRange newRange, Map<Long, Contact> contactsByPosition) {
+    @Override
+    public void setPeers(ReplicaRange newRange, Map<Long, Contact> contactsByPosition) {
         if (newRange.isEmpty() && !range.isEmpty()) {
             // The peers may have dropped this floodfill because they were restored, which the tokens in a last session
             // prove.
@@ -72,7 +74,8 @@ final class AntiEntropy {
                 peersByPosition.computeIfAbsent(position, unused -> new Peer(contact)).contact = contact);
     }
 
-    Set<Long> getPeerPositions() {
+    @Override
+    public Set<Long> getPeerPositions() {
         return Collections.unmodifiableSet(peersByPosition.keySet());
     }
 
@@ -82,20 +85,19 @@ final class AntiEntropy {
         return peer == null ? null : peer.contact;
     }
 
-    /** Returns a number that grows with each report that says something new, or is the first after a requested start. */
-    long getReportRevision() {
+    @Override
+    public long getReportRevision() {
         return reportRevision;
     }
 
-    /** Returns the report of the latest successful session with the peer at {@code position}. */
-    @Nullable
-    SessionReport findReport(long position) {
+    @Override
+    public @Nullable SessionReport findReport(long position) {
         Peer peer = peersByPosition.get(position);
         return peer == null ? null : peer.report;
     }
 
-    /** Asks for a session that starts at {@code minStartMillis} or later. If one has, the next follows its backoff. */
-    void requestSession(long position, long minStartMillis) {
+    @Override
+    public void requestSession(long position, long minStartMillis) {
         Peer peer = peersByPosition.get(position);
         if (peer == null) {
             return;
@@ -109,8 +111,8 @@ final class AntiEntropy {
         }
     }
 
-    /** Shortens the backoff of the peer at {@code position}. Nothing else announces its return. */
-    void expediteRetry(long position, long minStartMillis) {
+    @Override
+    public void expediteRetry(long position, long minStartMillis) {
         Peer peer = peersByPosition.get(position);
         if (peer != null && peer.startMillis >= minStartMillis) {
             peer.expedited = true;
@@ -118,8 +120,8 @@ final class AntiEntropy {
         }
     }
 
-    /** From now on, retries without a backoff until each peer has had one successful session. */
-    void expediteFirstReports() {
+    @Override
+    public void expediteFirstReports() {
         if (!firstReportsUrgent) {
             firstReportsUrgent = true;
             peersByPosition.values().stream()

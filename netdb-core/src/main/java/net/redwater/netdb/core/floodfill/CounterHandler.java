@@ -1,5 +1,8 @@
 package net.redwater.netdb.core.floodfill;
 
+import net.redwater.netdb.core.catchup.DiskVerifier;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.WriteToken;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import net.redwater.netdb.core.catchup.WriteToken;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.RequestType;

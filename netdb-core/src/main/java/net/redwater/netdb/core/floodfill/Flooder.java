@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import java.util.List;
+import net.redwater.netdb.core.catchup.Placement;
 import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;

@@ -8,6 +8,10 @@ import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.attestation.CrowdDetector;
 import net.redwater.netdb.core.attestation.KeyCapacity;
 import net.redwater.netdb.core.attestation.ProxyServer;
+import net.redwater.netdb.core.catchup.DiskVerifier;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.ReadinessTracker;
+import net.redwater.netdb.core.catchup.ReplicaState;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -112,9 +116,7 @@ public final class FloodfillServer implements RequestHandler {
 
     /** Returns a lower bound of the size of the latest table that the record store has followed, or 0 if it has followed none. */
     public int getMinTableSize() {
-        return replica == null || replica.state.ranges.isEmpty()
-                ? 0
-                : replica.state.ranges.get(0).getMinTableSize();
+        return replica == null ? 0 : replica.state.getMinTableSize();
     }
 
     /** Returns why the floodfill refuses lookups or stores for some of its keys, as a sentence for its operator. */
@@ -153,7 +155,9 @@ public final class FloodfillServer implements RequestHandler {
         RecordStore store = new RecordStore(environment, network, history, maxRecordCount);
         Placement placement = new Placement(membership, identity.key());
         RecordAdmission admission = new RecordAdmission(environment, network, history);
-        ReplicaState state = new ReplicaState(environment, store, isFoundersFirstStart);
+        ReplicaState state =
+                new ReplicaState(environment, store.getEntryCount() > 0, store.hasDamagedRows(), isFoundersFirstStart);
+        store.addCommitListener(routingKey -> state.recordChange());
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
         RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
         Reconciler reconciler = new Reconciler(
@@ -176,12 +180,17 @@ public final class FloodfillServer implements RequestHandler {
                 retirements,
                 history,
                 diskVerifier,
-                !state.gaps.isEmpty());
+                state.hasGaps());
+        AntiEntropy antiEntropy = new AntiEntropy(environment, reconciler, state::hasGaps);
+        ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
+        reconciler.setReplyListener(proofSender::handleReply);
+        membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         ReadinessTracker readinessTracker = new ReadinessTracker(
-                environment, network, membership, placement, state, diskVerifier, reconciler, migration);
+                environment, network, membership, placement, state, diskVerifier, antiEntropy, migration::isFinished);
+        migration.setFinishListener(readinessTracker::handleMigrationEnd);
         CounterAnnouncer announcer = new CounterAnnouncer(
                 environment, directChannel, membership, placement, state, diskVerifier, loadControl::getBytesPerSecond);
-        readinessTracker.verifyDisk(announcer);
+        readinessTracker.verifyDisk(announcer::queryObservers);
         Flooder flooder = new Flooder(
                 directChannel,
                 placement,

@@ -4,6 +4,8 @@ import java.util.function.Function;
 import net.redwater.netdb.core.attestation.AttestQuery;
 import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.attestation.CrowdDetector;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.ReadinessTracker;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.Referral;

@@ -2,6 +2,8 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.HashSet;
 import java.util.Set;
+import net.redwater.netdb.core.catchup.DiskVerifier;
+import net.redwater.netdb.core.catchup.WriteToken;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaRange;
 import net.redwater.netdb.core.runtime.Clock;

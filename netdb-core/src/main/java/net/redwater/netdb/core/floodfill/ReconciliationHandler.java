@@ -2,6 +2,9 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.List;
 import java.util.Map;
+import net.redwater.netdb.core.catchup.DiskVerifier;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.ReadinessTracker;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.IncomingRequest;

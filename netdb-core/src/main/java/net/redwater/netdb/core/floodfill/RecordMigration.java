@@ -11,6 +11,10 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import net.redwater.netdb.core.catchup.CatchUpRules;
+import net.redwater.netdb.core.catchup.DiskVerifier;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.SessionReport;
 import net.redwater.netdb.core.collection.RandomSelection;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
@@ -175,7 +179,7 @@ final class RecordMigration {
             sessionCount++;
             if (--unaskedCount == 0) {
                 // Liars in a bare read quorum may have hidden a version.
-                evaluationMillis = environment.clock().getMonotonicMillis() + GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS;
+                evaluationMillis = environment.clock().getMonotonicMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
             }
             Contact peer = waitingPeers.remove();
             ByteWriter writer = RequestType.MIGRATION.createWriter().writeInt(history.computeSettingsChecksum());

@@ -3,6 +3,8 @@ package net.redwater.netdb.core.floodfill;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.catchup.Placement;
+import net.redwater.netdb.core.catchup.ReadinessTracker;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,7 +12,10 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
  * The pure rules of R7 and R8 for a replica. They keep this invariant for every saved version and every table in use: the
  * replicas that hold the version or are not ready form a save. A read counts only ready replicas, so it meets a holder.
  */
-final class CatchUpRules {
+public final class CatchUpRules {
+    /** How long a gap stays open for current members beyond a read quorum. Liars in that quorum may have hidden a version. */
+    public static final long SLOW_PEER_TIMEOUT_MILLIS = 2000;
+
     /** What a catch-up knows of the members of a key's groups. Each statement includes that their records were copied. */
     interface Evidence {
         /** Returns whether {@code member} was ready in {@code groups}. */

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import net.redwater.netdb.core.floodfill.ReplicationModel.Table;
+import net.redwater.netdb.core.catchup.ReplicationModel.Table;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.record.NetworkParameters;

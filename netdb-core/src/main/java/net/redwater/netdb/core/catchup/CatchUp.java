@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class CatchUp {
     private final Clock clock;
     private final LongSupplier suspendedMillis;
     private final NetworkParameters parameters;
-    private final AntiEntropy antiEntropy;
+    private final PeerSessions sessions;
     private final Supplier<GapEvaluator> evaluatorFactory;
 
     /** The monotonic time at which a publisher last stored the held version of a key, while the key was in a gap. */
@@ -53,18 +53,18 @@ final class CatchUp {
             Clock clock,
             LongSupplier suspendedMillis,
             NetworkParameters parameters,
-            AntiEntropy antiEntropy,
+            PeerSessions sessions,
             Supplier<GapEvaluator> evaluatorFactory) {
         this.clock = clock;
         this.suspendedMillis = suspendedMillis;
         this.parameters = parameters;
-        this.antiEntropy = antiEntropy;
+        this.sessions = sessions;
         this.evaluatorFactory = evaluatorFactory;
     }
 
     boolean isEvaluationDue() {
         return clock.getMonotonicMillis() >= nextGapEvaluationMillis
-                || antiEntropy.getReportRevision() != evaluatedReportRevision;
+                || sessions.getReportRevision() != evaluatedReportRevision;
     }
 
     long getEvaluationDelayMillis() {
@@ -96,14 +96,14 @@ final class CatchUp {
                         .forEach(position -> neededStartTimes
                                 .computeIfAbsent(position, unused -> new TreeSet<>())
                                 .add(gap.startMillis()));
-                long overdueMillis = gap.startMillis() + GapEvaluator.SLOW_PEER_TIMEOUT_MILLIS;
+                long overdueMillis = gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
                 nextGapEvaluationMillis =
                         Math.min(nextGapEvaluationMillis, nowMillis < overdueMillis ? overdueMillis : endMillis);
             } else if ((gap.isRestart() && (evaluator.isNetworkRestart() || !evaluator.hasReadyQuorum(gap)))
                     || evaluator.dependsOnProvisionalPeers(gap)) {
                 // The restarts may have been rollbacks, also those of the replicas that are ready by now. Only the
                 // missing peers can show that.
-                antiEntropy.expediteFirstReports();
+                sessions.expediteFirstReports();
                 evaluator
                         .findUnheardPositions(gap, gap.region())
                         .forEach(position -> closedGapsByUnheardPosition.put(position, gap));
@@ -112,9 +112,9 @@ final class CatchUp {
         if (openGaps.isEmpty()) {
             publishMillisByKey.clear();
         }
-        evaluatedReportRevision = antiEntropy.getReportRevision();
+        evaluatedReportRevision = sessions.getReportRevision();
         hasSkippedKeys = neededStartTimes.keySet().stream()
-                .map(antiEntropy::findReport)
+                .map(sessions::findReport)
                 .anyMatch(report -> report != null && !report.skippedPositions().isEmpty());
         return openGaps;
     }
@@ -122,7 +122,7 @@ final class CatchUp {
     /** Returns the replicas that were missing when restarted disks or provisional peers were counted, until they are copied or their records have expired. */
     Set<Long> findUnheardPositions() {
         closedGapsByUnheardPosition.entrySet().removeIf(entry -> {
-            SessionReport report = antiEntropy.findReport(entry.getKey());
+            SessionReport report = sessions.findReport(entry.getKey());
             Gap gap = entry.getValue();
             return (report != null && report.startMillis() >= gap.startMillis())
                     || clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getMaxRetentionMillis());
@@ -189,14 +189,14 @@ final class CatchUp {
 
     void requestSessions() {
         neededStartTimes.forEach((position, startTimes) ->
-                startTimes.forEach(startMillis -> antiEntropy.requestSession(position, startMillis)));
+                startTimes.forEach(startMillis -> sessions.requestSession(position, startMillis)));
     }
 
     /** Shortens the backoff of the peers that {@code gap} needs, because it has caused a refusal. */
     void expediteSessions(Gap gap) {
         gap.getAllPositions().stream()
                 .filter(neededStartTimes::containsKey)
-                .forEach(position -> antiEntropy.expediteRetry(position, gap.startMillis()));
+                .forEach(position -> sessions.expediteRetry(position, gap.startMillis()));
     }
 
     /** A shared clock step looks like a suspend, and must not end a gap. So no suspend of this process counts. */

@@ -1,10 +1,12 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is ready in the ranges that it has acquired, except in their {@link Gap gaps}, which a restart, a lost disk or a table
  * change opens. A pause, an isolation or overload opens none.
  */
-final class ReadinessTracker {
+public final class ReadinessTracker {
     /** Lets one evaluation of the gaps take in the reports of many sessions. */
     private static final long EVALUATION_DELAY_MILLIS = 50;
 
@@ -42,13 +44,13 @@ final class ReadinessTracker {
     private final Placement placement;
     private final ReplicaState state;
     private final DiskVerifier diskVerifier;
-    private final RecordMigration migration;
+    private final BooleanSupplier isMigrationFinished;
     private final RecoveryCatchUp recovery;
 
     /** Initially the start of this process, because the previous one may have served a catch-up. */
     private long servedCatchUpMillis;
 
-    private final AntiEntropy antiEntropy;
+    private final PeerSessions sessions;
     private final CatchUp catchUp;
     private final Counter catchUpCounter;
     private final long processStartMillis;
@@ -87,39 +89,35 @@ final class ReadinessTracker {
     private record RetiredRange(ReplicaRange range, long endMillis) {}
 
     /**
+     * How an answer counts.
+     *
      * @param groupMask the groups of a key in which an answer counts; 0 means NOT_READY
      * @param servicesOnly whether it counts only if the key is a service's, which a routing key does not show
      */
-    record Readiness(int groupMask, boolean servicesOnly) {
+    public record Readiness(int groupMask, boolean servicesOnly) {
         static final Readiness NONE = new Readiness(0, false);
     }
 
-    ReadinessTracker(
+    public ReadinessTracker(
             Environment environment,
             NetworkDefinition network,
             MembershipView membership,
             Placement placement,
             ReplicaState state,
             DiskVerifier diskVerifier,
-            Reconciler reconciler,
-            RecordMigration migration) {
-        this.migration = migration;
+            PeerSessions sessions,
+            BooleanSupplier isMigrationFinished) {
+        this.sessions = sessions;
+        this.isMigrationFinished = isMigrationFinished;
         this.environment = environment;
         this.membership = membership;
         this.placement = placement;
         this.state = state;
         this.diskVerifier = diskVerifier;
         recovery = new RecoveryCatchUp(environment, network);
-        antiEntropy = new AntiEntropy(environment, reconciler, () -> !state.gaps.isEmpty(), this::handleProgress);
-        ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
-        reconciler.setReplyListener(proofSender::handleReply);
-        membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
+        sessions.setSessionListener(this::handleProgress);
         catchUp = new CatchUp(
-                environment.clock(),
-                state::getSuspendedMillis,
-                network.parameters(),
-                antiEntropy,
-                this::createEvaluator);
+                environment.clock(), state::getSuspendedMillis, network.parameters(), sessions, this::createEvaluator);
         catchUpCounter = environment
                 .metrics()
                 .getCounter(
@@ -131,21 +129,22 @@ final class ReadinessTracker {
         table = membership.getTable();
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
-        migration.setFinishListener(() -> {
-            catchUp.invalidateEvaluation();
-            scheduleEvaluation(0);
-        });
     }
 
-    /** Asks the observers of {@code announcer} about a disk that seems to be kept. */
-    void verifyDisk(CounterAnnouncer announcer) {
+    public void handleMigrationEnd() {
+        catchUp.invalidateEvaluation();
+        scheduleEvaluation(0);
+    }
+
+    /** Asks the observers about a disk that seems to be kept. {@code observerQuery} runs its argument when they have been asked. */
+    public void verifyDisk(Consumer<Runnable> observerQuery) {
         if (!state.isFirstStart() && !diskVerifier.isRolledBack()) {
             awaitingObservers = true;
             environment
                     .scheduler()
                     .schedule(
                             0,
-                            () -> announcer.queryObservers(() -> {
+                            () -> observerQuery.accept(() -> {
                                 awaitingObservers = false;
                                 handleMembershipChange();
                             }));
@@ -153,7 +152,7 @@ final class ReadinessTracker {
     }
 
     /** Returns how an answer for {@code routingKey} with {@code record} counts. */
-    Readiness getReadiness(RoutingKey routingKey, @Nullable SignedRecord record) {
+    public Readiness getReadiness(RoutingKey routingKey, @Nullable SignedRecord record) {
         if (!membership.mayAnswer()) {
             return Readiness.NONE;
         }
@@ -161,7 +160,7 @@ final class ReadinessTracker {
             table.getReplicas(routingKey).getMembers().stream()
                     .map(Contact::getPosition)
                     .filter(position -> !diskVerifier.hasHeard(position))
-                    .forEach(position -> antiEntropy.expediteRetry(position, processStartMillis));
+                    .forEach(position -> sessions.expediteRetry(position, processStartMillis));
             return Readiness.NONE;
         }
         KeyRegion key = KeyRegion.of(routingKey);
@@ -183,7 +182,7 @@ final class ReadinessTracker {
     }
 
     /** Returns whether a current replica of {@code routingKey} may hold a version that an unproven rollback has removed here. */
-    boolean isProvisional(RoutingKey routingKey) {
+    public boolean isProvisional(RoutingKey routingKey) {
         Set<Long> unheardPositions = catchUp.findUnheardPositions();
         return !unheardPositions.isEmpty()
                 && Gap.getPositions(table.getReplicas(routingKey)).stream().anyMatch(unheardPositions::contains);
@@ -193,7 +192,7 @@ final class ReadinessTracker {
      * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A service's
      * version must wait for the catch-up, which may show a higher one. Before a gap for a new table starts, the old table shows that.
      */
-    boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
+    public boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
         KeyRegion key = KeyRegion.of(routingKey);
         boolean needsCatchUp =
                 !CatchUpRules.mayAcknowledgeInGap(record.getHeader()) || catchUp.mayClockVersionsHaveFallen();
@@ -212,20 +211,19 @@ final class ReadinessTracker {
         return isAdmitted;
     }
 
-    Coverage getCoverage() {
+    public Coverage getCoverage() {
         return isDiskUsable()
                 ? coverage.withUnheardPositions(catchUp.findUnheardPositions())
                 : new Coverage(List.of(), List.of(), List.of(), coverage.exclusions(), List.of());
     }
 
     /** Returns why some keys of the current range are refused, as a sentence for the operator. */
-    @Nullable
-    String findProblem() {
+    public @Nullable String findProblem() {
         ReplicaRange range = placement.getRange(membership.getTable());
         if (!range.isEmpty() && membership.isReadable() && !membership.mayAnswer()) {
             return "This floodfill is catching up: fewer than a third of the floodfills have confirmed that they keep it in the table.";
         }
-        if (!range.isEmpty() && !migration.isFinished()) {
+        if (!range.isEmpty() && !isMigrationFinished.getAsBoolean()) {
             return "This floodfill is catching up: the network file has changed the routing keys, so it copies from all floodfills.";
         }
         if (!range.isEmpty() && !isDiskUsable()) {
@@ -241,14 +239,14 @@ final class ReadinessTracker {
         }
         boolean storeFull = gaps.stream()
                 .flatMap(Gap::getMembers)
-                .map(member -> antiEntropy.findReport(member.getPosition()))
+                .map(member -> sessions.findReport(member.getPosition()))
                 .anyMatch(report -> report != null && report.storeFull());
         return storeFull
                 ? "This floodfill cannot finish catching up, because its record store is full; raise max_record_count."
                 : "This floodfill is catching up with the other replicas.";
     }
 
-    void handleMembershipChange() {
+    public void handleMembershipChange() {
         List<FloodfillTable> tables = membership.getWriteTables().stream()
                 .dropWhile(writeTable -> !writeTable.equals(membership.getTable()))
                 .toList();
@@ -282,7 +280,7 @@ final class ReadinessTracker {
         return !plannedTables.isEmpty()
                 && !firstStartUnverified
                 && lossHandled == diskVerifier.isRolledBack()
-                && migration.isFinished();
+                && isMigrationFinished.getAsBoolean();
     }
 
     /** Opens gaps for what the floodfill gains in {@code tables}, which are the current and the scheduled ones. */
@@ -350,7 +348,7 @@ final class ReadinessTracker {
     /** Nothing else announces that a peer which this floodfill has failed to reach is running now. */
     private void handlePeerNews(long peerPosition) {
         if (!state.gaps.isEmpty()) {
-            antiEntropy.expediteRetry(peerPosition, processStartMillis);
+            sessions.expediteRetry(peerPosition, processStartMillis);
             catchUp.invalidateEvaluation();
         }
         handleProgress();
@@ -412,14 +410,14 @@ final class ReadinessTracker {
     }
 
     private void verifyFirstStart() {
-        Set<Long> peerPositions = antiEntropy.getPeerPositions();
+        Set<Long> peerPositions = sessions.getPeerPositions();
         if (CatchUpRules.isFirstStartVerified(peerPositions.size(), countPeers(diskVerifier::hasHeard))) {
             firstStartUnverified = false;
             catchUp.invalidateEvaluation();
         } else {
             peerPositions.stream()
                     .filter(position -> !diskVerifier.hasHeard(position))
-                    .forEach(position -> antiEntropy.requestSession(position, processStartMillis));
+                    .forEach(position -> sessions.requestSession(position, processStartMillis));
         }
     }
 
@@ -438,7 +436,7 @@ final class ReadinessTracker {
         state.gaps = state.gaps.stream().filter(gap -> !gap.isRestart()).toList();
         addGaps(createPlanner().createDiskGaps(tables, isRestart));
         // These sessions prove nothing yet, but move the bulk of the records.
-        antiEntropy.getPeerPositions().forEach(position -> antiEntropy.requestSession(position, processStartMillis));
+        sessions.getPeerPositions().forEach(position -> sessions.requestSession(position, processStartMillis));
     }
 
     private void updateCoverage() {
@@ -467,7 +465,7 @@ final class ReadinessTracker {
         ReplicaRange range = ownRange;
         // Successors count this floodfill in a range that it has left only once its gaps there are closed.
         if (state.gaps.stream().anyMatch(gap -> !isInRanges(gap))) {
-            range = range.merge(mergeRanges(state.formerRanges)).merge(antiEntropy.getRange());
+            range = range.merge(mergeRanges(state.formerRanges)).merge(sessions.getRange());
         }
         Map<Long, Contact> contacts = new LinkedHashMap<>();
         placement.findPeers(range).forEach(peer -> contacts.put(peer.getPosition(), peer));
@@ -483,15 +481,15 @@ final class ReadinessTracker {
                 .distinct()
                 .toList();
         contacts.remove(placement.getPosition());
-        antiEntropy.setPeers(range, contacts);
+        sessions.setPeers(range, contacts);
     }
 
-    void recordServedCatchUp() {
+    public void recordServedCatchUp() {
         servedCatchUpMillis = getNowMillis();
     }
 
     /** Returns whether a peer may have lost its confirmation of a slow store, and have missed the version here (R4). */
-    boolean mayHaveServedCatchUp() {
+    public boolean mayHaveServedCatchUp() {
         return getNowMillis() - servedCatchUpMillis <= StoreQuery.SLOW_ATTEMPT_MILLIS;
     }
 
@@ -509,12 +507,12 @@ final class ReadinessTracker {
 
     private GapEvaluator createEvaluator() {
         boolean isNetworkRestart = CatchUpRules.isNetworkRestart(
-                antiEntropy.getPeerPositions().size(), countPeers(diskVerifier::hasRestartedTogether));
-        return new GapEvaluator(antiEntropy, placement.getPosition(), getCoverage(), isNetworkRestart, recovery);
+                sessions.getPeerPositions().size(), countPeers(diskVerifier::hasRestartedTogether));
+        return new GapEvaluator(sessions, placement.getPosition(), getCoverage(), isNetworkRestart, recovery);
     }
 
     private int countPeers(Predicate<Long> filter) {
-        return (int) antiEntropy.getPeerPositions().stream().filter(filter).count();
+        return (int) sessions.getPeerPositions().stream().filter(filter).count();
     }
 
     private static ReplicaRange mergeRanges(List<ReplicaRange> ranges) {

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * Proves rollbacks (R7). Peers remember each other's write counters from announcements and reconciliation, and one that
  * remembers a later counter than the disk's proves one. Without a proof, a restarted floodfill still catches up, but may count its disk in the end.
  */
-final class DiskVerifier {
+public final class DiskVerifier {
     private static final byte[] ROW_KEY = "write tokens".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_TOKEN_COUNT = 512;
     private static final long SAVE_DELAY_MILLIS = 2000;
@@ -50,7 +50,7 @@ final class DiskVerifier {
     /** The callbacks that wait for the next write of the tokens. */
     private final List<Storage.WriteCallback> saveCallbacks = new ArrayList<>();
 
-    DiskVerifier(Environment environment, RouterIdentity identity, ReplicaState state) {
+    public DiskVerifier(Environment environment, RouterIdentity identity, ReplicaState state) {
         this.environment = environment;
         this.state = state;
         position = identity.key().getPosition();
@@ -76,12 +76,12 @@ final class DiskVerifier {
         return startMillis;
     }
 
-    long getPosition() {
+    public long getPosition() {
         return position;
     }
 
     /** May become true at any time, when a peer that was silent returns. */
-    boolean isRolledBack() {
+    public boolean isRolledBack() {
         return rolledBack;
     }
 
@@ -98,7 +98,7 @@ final class DiskVerifier {
         return jointRestartsByPosition.getOrDefault(peerPosition, false);
     }
 
-    WriteToken createOwnToken() {
+    public WriteToken createOwnToken() {
         // Until a new counter is durable, the loaded one would overwrite a peer's proof of a rollback.
         long counter = state.getWriteCounter();
         WriteToken own = counter == loadedCounter ? WriteToken.NONE : createToken(counter);
@@ -106,7 +106,7 @@ final class DiskVerifier {
         return own;
     }
 
-    WriteToken getToken(long peerPosition) {
+    public WriteToken getToken(long peerPosition) {
         return tokensByPosition.getOrDefault(peerPosition, WriteToken.NONE);
     }
 
@@ -114,16 +114,16 @@ final class DiskVerifier {
      * Returns whether a token of the peer is remembered, and has not been sent to it since {@code sinceMillis}. The catch-up after
      * this floodfill's own start sends all tokens.
      */
-    boolean hasUnsentToken(long peerPosition, long sinceMillis) {
+    public boolean hasUnsentToken(long peerPosition, long sinceMillis) {
         return tokensByPosition.containsKey(peerPosition)
                 && sentMillisByPosition.getOrDefault(peerPosition, startMillis) < sinceMillis;
     }
 
-    void recordSentToken(long peerPosition) {
+    public void recordSentToken(long peerPosition) {
         sentMillisByPosition.put(peerPosition, environment.clock().getMonotonicMillis());
     }
 
-    WriteToken.Exchange createTokens(long peerPosition) {
+    public WriteToken.Exchange createTokens(long peerPosition) {
         recordSentToken(peerPosition);
         WriteToken own = createOwnToken();
         // A new counter would replace the one that the peer remembers, which may prove a rollback.
@@ -132,7 +132,7 @@ final class DiskVerifier {
     }
 
     /** Remembers {@code token} at once. {@code callback} learns whether it, or a later one, is durable. */
-    void storeToken(long peerPosition, WriteToken token, Storage.WriteCallback callback) {
+    public void storeToken(long peerPosition, WriteToken token, Storage.WriteCallback callback) {
         rememberToken(peerPosition, token);
         if (token.equals(WriteToken.NONE) || saveCallbacks.size() == MAX_SAVE_CALLBACK_COUNT) {
             callback.handleCompletion(token.equals(WriteToken.NONE));
@@ -142,7 +142,7 @@ final class DiskVerifier {
     }
 
     /** Checks the {@code token} that the peer at {@code peerPosition} remembers of this floodfill. */
-    void handleOwnToken(long peerPosition, WriteToken token) {
+    public void handleOwnToken(long peerPosition, WriteToken token) {
         boolean wasRolledBack = rolledBack;
         checkOwnToken(token);
         if (rolledBack != wasRolledBack) {
@@ -150,7 +150,7 @@ final class DiskVerifier {
         }
     }
 
-    void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
+    public void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
         rememberToken(peerPosition, tokens.sender());
         handleOwnToken(peerPosition, tokens.receiver());
         Boolean isJointRestart =

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +20,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import org.jspecify.annotations.Nullable;
 
 /** This floodfill's share of the key space, and its peers, in every table that a publisher may be using (R8). */
-final class Placement {
+public final class Placement {
     private static final int REMOTE_PEER_COUNT = 8;
 
     private final MembershipView membership;
@@ -28,12 +28,12 @@ final class Placement {
     private List<FloodfillTable> tables = List.of();
     private List<ReplicaRange> ranges = List.of();
 
-    Placement(MembershipView membership, RecordKey routerKey) {
+    public Placement(MembershipView membership, RecordKey routerKey) {
         this.membership = membership;
         this.routerKey = routerKey;
     }
 
-    long getPosition() {
+    public long getPosition() {
         return routerKey.getPosition();
     }
 
@@ -46,7 +46,7 @@ final class Placement {
      * may have been removed, which takes longer than its table stays writable, or is about to be.
      * A removal needs no notice only because the floodfill confirms nothing by then (R8).
      */
-    boolean isLeaving() {
+    public boolean isLeaving() {
         List<FloodfillTable> writeTables = membership.getWriteTables();
         return isListingUnconfirmed()
                 || membership.isOptedOut()
@@ -54,7 +54,7 @@ final class Placement {
     }
 
     /** Returns whether this floodfill is listed and volunteers, but {@link #isLeaving} holds until a later poll. */
-    boolean isAwaitingPoll() {
+    public boolean isAwaitingPoll() {
         return isListingUnconfirmed()
                 && !membership.isOptedOut()
                 && membership.getTable().contains(routerKey);
@@ -69,7 +69,7 @@ final class Placement {
      * serve reads behind a partition. No save counts in the previous table then, but a publisher that has started since does not
      * know that table (R8). The other side of a split reads in the common table for as long as the split lasts (R15).
      */
-    boolean isHandoverUnsafe(RoutingKey routingKey) {
+    public boolean isHandoverUnsafe(RoutingKey routingKey) {
         FloodfillTable table = membership.getTable();
         for (FloodfillTable previousTable : membership.getWriteTables()) {
             if (previousTable.equals(table)) {
@@ -127,22 +127,22 @@ final class Placement {
                 : 0;
     }
 
-    boolean isTableExpired() {
+    public boolean isTableExpired() {
         return membership.getTableState() == TableState.EXPIRED;
     }
 
-    ReplicaRange getRange(FloodfillTable table) {
+    public ReplicaRange getRange(FloodfillTable table) {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }
 
     /** Polls early if a peer's table gives this floodfill more than its own does, because that peer's catch-up waits for it (R7). */
-    void checkExpectedRange(ReplicaRange expectedRange) {
+    public void checkExpectedRange(ReplicaRange expectedRange) {
         if (!getRange(membership.getTable()).covers(expectedRange)) {
             membership.checkForChanges();
         }
     }
 
-    boolean isWriteReplica(RoutingKey routingKey) {
+    public boolean isWriteReplica(RoutingKey routingKey) {
         List<FloodfillTable> writeTables = membership.getWriteTables();
         if (!writeTables.equals(tables)) {
             tables = List.copyOf(writeTables);
@@ -152,7 +152,7 @@ final class Placement {
     }
 
     /** Returns the other replicas of {@code routingKey}, those of the newest table first. */
-    List<Contact> getWritePeers(RoutingKey routingKey) {
+    public List<Contact> getWritePeers(RoutingKey routingKey) {
         return ReplicaGroups.findMembers(membership.getWriteTables(), routingKey).stream()
                 .filter(member -> !isSelf(member))
                 .limit(Request.MAX_TARGETS)
@@ -163,7 +163,7 @@ final class Placement {
      * Returns the other floodfills that hold a key of {@code range} in the current table, and a few fixed ones elsewhere. Those
      * remember this floodfill's write counter when all replicas of its keys have failed together (R7).
      */
-    List<Contact> findPeers(ReplicaRange range) {
+    public List<Contact> findPeers(ReplicaRange range) {
         FloodfillTable table = membership.getTable();
         Set<Contact> peers = new LinkedHashSet<>(table.findReplicas(range));
         if (!range.isEmpty()) {
@@ -178,8 +178,7 @@ final class Placement {
     }
 
     /** Returns the floodfill at {@code position} in the newest write table that has one. */
-    @Nullable
-    Contact findContact(long position) {
+    public @Nullable Contact findContact(long position) {
         Contact contact = null;
         for (FloodfillTable table : membership.getWriteTables()) {
             Floodfill floodfill = table.findFloodfill(position);
@@ -189,18 +188,17 @@ final class Placement {
     }
 
     /** Also finds a removed floodfill that has returned, which is a candidate for over 15 s before it is listed again. */
-    @Nullable
-    Contact findFormerReplica(long position) {
+    public @Nullable Contact findFormerReplica(long position) {
         Contact contact = findContact(position);
         return contact == null ? membership.findCandidate(position) : contact;
     }
 
-    boolean isSentByFloodfill(IncomingRequest request, long position) {
+    public boolean isSentByFloodfill(IncomingRequest request, long position) {
         Contact contact = findContact(position);
         return contact != null && request.isSentBy(contact);
     }
 
-    boolean isSentByFloodfill(IncomingRequest request) {
+    public boolean isSentByFloodfill(IncomingRequest request) {
         return membership.getWriteTables().stream().anyMatch(table -> table.hasEncryptionKey(request.getSessionKey()));
     }
 }

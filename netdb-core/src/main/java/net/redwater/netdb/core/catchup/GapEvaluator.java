@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,19 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param ownCoverage lets this floodfill count in the groups in which it is ready, such as those before a table change
  */
 record GapEvaluator(
-        AntiEntropy antiEntropy,
+        PeerSessions sessions,
         long ownPosition,
         Coverage ownCoverage,
         boolean isNetworkRestart,
         RecoveryCatchUp recovery) {
-    /** How long a gap stays open for current members beyond a read quorum. Liars in that quorum may have hidden a version. */
-    static final long SLOW_PEER_TIMEOUT_MILLIS = 2000;
-
     boolean isClosed(Gap gap, KeyRegion region, long nowMillis) {
         if (nowMillis < gap.startMillis()) {
             return false;
         }
-        boolean isWaiting = nowMillis < gap.startMillis() + SLOW_PEER_TIMEOUT_MILLIS
+        boolean isWaiting = nowMillis < gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS
                 && findUnheardPositions(gap, region).stream().anyMatch(gap::isCurrentMember);
         return !isWaiting
                 && (CatchUpRules.isGapClosed(gap.sources(), new ReportEvidence(this, gap, region))
@@ -89,7 +86,7 @@ record GapEvaluator(
     List<Long> findInheritedPositions(Gap gap) {
         return gap.getAllPositions().stream()
                 .filter(position -> position != ownPosition)
-                .map(antiEntropy::findReport)
+                .map(sessions::findReport)
                 .filter(report -> report != null && report.startMillis() >= gap.startMillis())
                 .map(SessionReport::coverage)
                 .filter(Objects::nonNull)
@@ -124,7 +121,7 @@ record GapEvaluator(
         if (position == ownPosition) {
             return ownCoverage;
         }
-        SessionReport report = antiEntropy.findReport(position);
+        SessionReport report = sessions.findReport(position);
         return report != null && report.includes(region, gap.startMillis()) ? report.coverage() : null;
     }
 

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,13 +17,13 @@ import net.redwater.netdb.core.wire.ByteWriter;
  * @param keptRanges the former ranges of earlier processes, which are complete unless a restart was a rollback
  * @param unheardPositions the replicas for whose keys its answers are provisional
  */
-record Coverage(
+public record Coverage(
         List<ReplicaRange> ranges,
         List<ReplicaRange> formerRanges,
         List<ReplicaRange> keptRanges,
         List<Exclusion> exclusions,
         List<Long> unheardPositions) {
-    static final Coverage NONE = new Coverage(List.of(), List.of(), List.of(), List.of(), List.of());
+    public static final Coverage NONE = new Coverage(List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** A restart opens hundreds of gaps, which close together. Peers need to tell apart only the few that stay open. */
     private static final int MAX_RESTART_EXCLUSION_COUNT = 64;
@@ -80,7 +80,7 @@ record Coverage(
         }
     }
 
-    static Coverage decode(byte[] bytes) {
+    public static Coverage decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Coverage coverage = new Coverage(
                 reader.readList(() -> ReplicaRange.read(reader)),
@@ -97,7 +97,7 @@ record Coverage(
     }
 
     /** Encodes what concerns {@code range}. To fit in {@code maxBytes}, it claims less readiness, or none. */
-    byte[] encode(ReplicaRange range, int maxBytes) {
+    public byte[] encode(ReplicaRange range, int maxBytes) {
         List<Exclusion> relevant = new ArrayList<>(exclusions);
         relevant.removeIf(exclusion -> !range.intersects(exclusion.region));
         List<Exclusion> restarts =
@@ -125,7 +125,7 @@ record Coverage(
      *     regained the region without knowing it yet
      * @param trustsKeptDisk whether to assume that its restarts were no rollbacks
      */
-    boolean isCounted(
+    public boolean isCounted(
             long position, KeyRegion region, ReplicaGroups groups, boolean areCurrent, boolean trustsKeptDisk) {
         int groupMask = getRangeMask(region, areCurrent, trustsKeptDisk);
         for (Exclusion exclusion : exclusions) {

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.Set;
 import net.redwater.netdb.core.routing.KeyRegion;
@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param skippedPositions of the records with invalid times, and of the new keys that the store did not take
  * @param storeFull whether one was skipped for lack of room
  */
-record SessionReport(
+public record SessionReport(
         long startMillis,
         ReplicaRange range,
         @Nullable Coverage coverage,
         Set<Long> skippedPositions,
         boolean storeFull) {
     /** A session that skips this many keys counts as having skipped all. */
-    static final int MAX_SKIPPED_KEY_COUNT = 4096;
+    public static final int MAX_SKIPPED_KEY_COUNT = 4096;
 
-    boolean differsOnlyInTime(SessionReport other) {
+    public boolean differsOnlyInTime(SessionReport other) {
         return equals(
                 new SessionReport(startMillis, other.range, other.coverage, other.skippedPositions, other.storeFull));
     }

@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import net.redwater.netdb.core.floodfill.ReplicationModel.Rule;
-import net.redwater.netdb.core.floodfill.ReplicationModel.Table;
+import net.redwater.netdb.core.catchup.ReplicationModel.Rule;
+import net.redwater.netdb.core.catchup.ReplicationModel.Table;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import org.junit.jupiter.api.Test;

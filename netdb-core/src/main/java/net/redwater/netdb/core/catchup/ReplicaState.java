@@ -1,4 +1,4 @@
-package net.redwater.netdb.core.floodfill;
+package net.redwater.netdb.core.catchup;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  * What a floodfill stores beside its records, in one row: its write counter, the ranges that it has acquired, and the gaps in
  * them. Only closing a gap depends on the records, and those are durable first, so any stored row is safe to resume from.
  */
-final class ReplicaState {
+public final class ReplicaState {
     private static final byte[] ROW_KEY = {0};
 
     /** A row that does not parse. */
@@ -53,18 +53,17 @@ final class ReplicaState {
     private boolean writing;
     private boolean writeBlocked = true;
 
-    ReplicaState(Environment environment, RecordStore store, boolean isFoundersFirstStart) {
+    public ReplicaState(
+            Environment environment, boolean hasRecords, boolean hasDamagedRecords, boolean isFoundersFirstStart) {
         this.environment = environment;
         initialSuspendedMillis =
                 environment.clock().getMonotonicMillis() - environment.clock().getRunningMillis();
         List<byte[]> rows = new ArrayList<>();
         environment.storage().load(Storage.Table.REPLICA_STATE, (key, value) -> rows.add(value));
-        damaged = store.hasDamagedRows()
-                || CatchUpRules.isDiskErased(!rows.isEmpty() || store.getEntryCount() > 0, isFoundersFirstStart);
+        damaged = hasDamagedRecords || CatchUpRules.isDiskErased(!rows.isEmpty() || hasRecords, isFoundersFirstStart);
         rows.forEach(this::loadRow);
         // A run that had no table has stored only the verdict below.
-        firstStart =
-                isFoundersFirstStart && !damaged && writeCounter == 0 && ranges.isEmpty() && store.getEntryCount() == 0;
+        firstStart = isFoundersFirstStart && !damaged && writeCounter == 0 && ranges.isEmpty() && !hasRecords;
         if (rows.isEmpty()) {
             // Stores the verdict, because the next start may be no first one, and may find records that were flooded
             // since.
@@ -76,12 +75,20 @@ final class ReplicaState {
                             damaged ? DAMAGED_ROW : encodeRow(0),
                             Storage.WriteCallback.NONE);
         }
-        store.addCommitListener(routingKey -> recordChange());
     }
 
     /** Returns whether the disk was erased or has a row that does not parse, so that records may be missing. */
-    boolean isDamaged() {
+    public boolean isDamaged() {
         return damaged;
+    }
+
+    public boolean hasGaps() {
+        return !gaps.isEmpty();
+    }
+
+    /** Returns a lower bound of the size of the latest table that this state has followed, or 0 if it has followed none. */
+    public int getMinTableSize() {
+        return ranges.isEmpty() ? 0 : ranges.get(0).getMinTableSize();
     }
 
     /** Returns whether this is a founder's first start, before which nothing was acknowledged. */
@@ -120,11 +127,11 @@ final class ReplicaState {
         }
     }
 
-    boolean isWriting() {
+    public boolean isWriting() {
         return writing;
     }
 
-    void recordChange() {
+    public void recordChange() {
         changed = true;
         writeRowIfDue();
     }
@@ -139,7 +146,7 @@ final class ReplicaState {
     }
 
     /** Writes a new counter now, after every write that has started. {@code callback} runs when that has ended or failed. */
-    void raiseCounter(Runnable callback) {
+    public void raiseCounter(Runnable callback) {
         assert writing;
         writeRow(callback);
     }
