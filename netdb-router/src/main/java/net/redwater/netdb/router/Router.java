@@ -109,7 +109,8 @@ public final class Router implements AutoCloseable {
                 environment,
                 network,
                 identity,
-                config.createNodeOptions(socket.getLocalEndpoint(), new MembershipCache()),
+                config.createNodeOptions(socket.getLocalEndpoint(), new MembershipCache())
+                        .withHeapBytes(Runtime.getRuntime().maxMemory()),
                 interceptorDecorator.apply(duplicateDetector));
         ProtocolLogger protocolLogger = new ProtocolLogger();
         TableChangeCounter tableChanges = new TableChangeCounter(environment.metrics());

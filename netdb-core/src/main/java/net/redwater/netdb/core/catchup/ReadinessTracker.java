@@ -242,7 +242,7 @@ public final class ReadinessTracker {
                 .map(member -> sessions.findReport(member.getPosition()))
                 .anyMatch(report -> report != null && report.storeFull());
         return storeFull
-                ? "This floodfill cannot finish catching up, because its record store is full; raise max_record_count."
+                ? "This floodfill cannot finish catching up, because its record store is full; raise max_record_count or the heap."
                 : "This floodfill is catching up with the other replicas.";
     }
 

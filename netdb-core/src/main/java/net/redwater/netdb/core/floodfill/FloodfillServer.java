@@ -48,7 +48,7 @@ public final class FloodfillServer implements RequestHandler {
     private final MembershipView membership;
     private final Channel directChannel;
     private final LoadControl loadControl;
-    private final int maxRecordCount;
+    private final StoreLimits limits;
 
     private @Nullable Replica replica;
     private boolean hasRunBefore;
@@ -60,14 +60,14 @@ public final class FloodfillServer implements RequestHandler {
             MembershipView membership,
             Channel directChannel,
             LoadControl loadControl,
-            int maxRecordCount) {
+            StoreLimits limits) {
         this.environment = environment;
         this.network = network;
         this.identity = identity;
         this.membership = membership;
         this.directChannel = directChannel;
         this.loadControl = loadControl;
-        this.maxRecordCount = maxRecordCount;
+        this.limits = limits;
     }
 
     /** {@code isFirstStart} is the host's evidence that this identity has never had a table. */
@@ -152,14 +152,14 @@ public final class FloodfillServer implements RequestHandler {
 
     private Replica createReplica(boolean isFoundersFirstStart) {
         SettingsHistory history = new SettingsHistory(environment, network);
-        RecordStore store = new RecordStore(environment, network, history, maxRecordCount);
+        RecordStore store = new RecordStore(environment, network, history, limits);
         Placement placement = new Placement(membership, identity.key());
         RecordAdmission admission = new RecordAdmission(environment, network, history);
         ReplicaState state =
                 new ReplicaState(environment, store.getEntryCount() > 0, store.hasDamagedRows(), isFoundersFirstStart);
         store.addCommitListener(routingKey -> state.recordChange());
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
-        RetirementStore retirements = new RetirementStore(environment, network, RetirementStore.MAX_ENTRY_COUNT);
+        RetirementStore retirements = new RetirementStore(environment, network, limits.getMaxRetirementCount());
         Reconciler reconciler = new Reconciler(
                 environment,
                 network.parameters(),

@@ -414,7 +414,10 @@ final class Reconciler {
             }
 
             // Concurrent sessions may have taken the room since this record was requested.
-            if (!skipIfNoRoom(routingKey)) {
+            if (!store.hasRoom(routingKey, copy.record())) {
+                storeFull = true;
+                skipKey(routingKey);
+            } else if (!skipIfNoRoom(routingKey) && !skipIfEnlarged(routingKey, copy.record())) {
                 pendingWriteCount++;
                 store.putRecord(routingKey, copy.record(), copy.maxRetentionMillis(), this::handleWrite);
             }
@@ -433,8 +436,15 @@ final class Reconciler {
         }
 
         private boolean skipIfNoRoom(RoutingKey routingKey) {
-            double occupancy = store.getOccupancy();
-            if (occupancy < MAX_FREE_OCCUPANCY || !store.isNewKey(routingKey)) {
+            return store.isNewKey(routingKey) && skipUnlessListed(routingKey, store.getOccupancy());
+        }
+
+        private boolean skipIfEnlarged(RoutingKey routingKey, SignedRecord record) {
+            return store.isEnlarged(routingKey, record) && skipUnlessListed(routingKey, store.getByteOccupancy());
+        }
+
+        private boolean skipUnlessListed(RoutingKey routingKey, double occupancy) {
+            if (occupancy < MAX_FREE_OCCUPANCY) {
                 return false;
             }
             Set<Long> listerPositions = new HashSet<>(listerFinder.apply(routingKey));

@@ -20,12 +20,9 @@ final class RecordLoader {
      * A row that no routing key of the store stands for.
      *
      * @param retentionMillis for how long it must stay on the disk; 0 if it is damaged
+     * @param isLost whether the store lacks its record, because the row is damaged or exceeds the heap
      */
-    record UnindexedRow(byte[] key, long retentionMillis) {
-        boolean isDamaged() {
-            return retentionMillis == 0;
-        }
-    }
+    record UnindexedRow(byte[] key, long retentionMillis, boolean isLost) {}
 
     /** Starts a row with two records. A record's own first byte has its format, and is lower. */
     private static final int TIE_MARKER = 0xff;
@@ -37,8 +34,10 @@ final class RecordLoader {
     private final SettingsHistory history;
     private final List<Row> rows = new ArrayList<>();
     private final List<UnindexedRow> unindexedRows = new ArrayList<>();
+    private long freeBytes;
 
-    RecordLoader(Environment environment, NetworkDefinition network, SettingsHistory history) {
+    RecordLoader(Environment environment, NetworkDefinition network, SettingsHistory history, long maxBytes) {
+        freeBytes = maxBytes;
         this.environment = environment;
         this.network = network;
         this.history = history;
@@ -65,7 +64,7 @@ final class RecordLoader {
             routingKeys.forEach(routingKey -> visitor.accept(routingKey, row.record));
             if (!isCurrent) {
                 unindexedRows.add(new UnindexedRow(
-                        row.storedKey.toByteArray(), history.getRetentionMillis(row.record.getHeader())));
+                        row.storedKey.toByteArray(), history.getRetentionMillis(row.record.getHeader()), false));
             }
         }
         return unindexedRows;
@@ -80,13 +79,19 @@ final class RecordLoader {
             List<SignedRecord> records = encodedRecords.stream()
                     .map(bytes -> SignedRecord.decode(environment.crypto(), bytes))
                     .toList();
-            if (records.stream().allMatch(record -> record.isIntact(environment.crypto()))) {
-                records.forEach(record -> addRow(RoutingKey.read(new ByteReader(key)), record));
+            SignedRecord newestRecord = records.get(records.size() - 1);
+            int heapBytes = StoreLimits.estimateHeapBytes(newestRecord);
+            if (!records.stream().allMatch(record -> record.isIntact(environment.crypto()))) {
+                unindexedRows.add(new UnindexedRow(key, 0, true));
+            } else if (heapBytes > freeBytes) {
+                // The row stays, so that a start with a larger heap serves it again (R9).
+                unindexedRows.add(new UnindexedRow(key, history.getRetentionMillis(newestRecord.getHeader()), true));
             } else {
-                unindexedRows.add(new UnindexedRow(key, 0));
+                freeBytes -= heapBytes;
+                records.forEach(record -> addRow(RoutingKey.read(new ByteReader(key)), record));
             }
         } catch (MalformedMessageException exception) {
-            unindexedRows.add(new UnindexedRow(key, 0));
+            unindexedRows.add(new UnindexedRow(key, 0, true));
         }
     }
 

@@ -43,7 +43,7 @@ final class RecordStore {
     private final Environment environment;
     private final NetworkParameters parameters;
     private final SettingsHistory history;
-    private final int maxRecordCount;
+    private final StoreLimits limits;
     private final RenewalKeys renewalKeys;
     private final Map<RoutingKey, SignedRecord> records = new HashMap<>();
     private final Map<RoutingKey, SignedRecord> claims = new HashMap<>();
@@ -70,6 +70,9 @@ final class RecordStore {
     /** The claims whose record is stored too. They do not count toward the limit. */
     private int pairedClaimCount;
 
+    /** The heap of the durable entries, and what the pending writes will add to it. */
+    private long usedBytes;
+
     private long lastSequence;
 
     /**
@@ -86,12 +89,12 @@ final class RecordStore {
             long deletionMillis,
             long resumeExpiryMillis) {}
 
-    RecordStore(Environment environment, NetworkDefinition network, SettingsHistory history, int maxRecordCount) {
+    RecordStore(Environment environment, NetworkDefinition network, SettingsHistory history, StoreLimits limits) {
         this.environment = environment;
         parameters = network.parameters();
         this.history = history;
         renewalKeys = new RenewalKeys(environment.crypto(), network);
-        this.maxRecordCount = maxRecordCount;
+        this.limits = limits;
         storedCounter =
                 environment.metrics().getCounter("floodfill_stored_records", "Record versions written to disk.");
         claimCounter = environment.metrics().getCounter("floodfill_stored_claims", "Claims of terms written to disk.");
@@ -100,7 +103,8 @@ final class RecordStore {
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
         loadMillis = environment.clock().getRunningMillis();
         ages = new RecordAges(environment);
-        unindexedRows = new RecordLoader(environment, network, history).loadRecords(this::loadRecord);
+        unindexedRows =
+                new RecordLoader(environment, network, history, limits.maxBytes()).loadRecords(this::loadRecord);
         ages.finishLoading();
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
     }
@@ -110,9 +114,9 @@ final class RecordStore {
         commitListeners.add(listener);
     }
 
-    /** Returns whether the start found a row that does not parse or verify. The first sweep deletes such rows. */
+    /** Returns whether the start found a row that does not parse or verify, which the first sweep deletes, or that exceeds the heap. */
     boolean hasDamagedRows() {
-        return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isDamaged);
+        return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isLost);
     }
 
     /** Returns the record or the claim under {@code routingKey}. */
@@ -205,12 +209,38 @@ final class RecordStore {
 
     /** Returns whether a write may start. A full store still takes newer versions of the keys that it holds. */
     boolean hasCapacity(RoutingKey routingKey) {
-        return pendingWriteCount < MAX_PENDING_WRITE_COUNT && (isHeldKey(routingKey) || countKeys() < maxRecordCount);
+        return pendingWriteCount < MAX_PENDING_WRITE_COUNT && (isHeldKey(routingKey) || getOccupancy() < 1);
     }
 
-    /** Returns the fraction of the record limit that is in use. */
+    /** Returns whether the heap can take {@code record}, which it always can if the version that it replaces is as large. */
+    boolean hasRoom(RoutingKey routingKey, SignedRecord record) {
+        int growthBytes = computeGrowthBytes(routingKey, record);
+        return growthBytes == 0 || usedBytes + growthBytes <= limits.maxBytes();
+    }
+
+    /** Returns whether {@code record} needs more space than a held key gets without paying. */
+    boolean isEnlarged(RoutingKey routingKey, SignedRecord record) {
+        SignedRecord heldRecord = findRecord(routingKey);
+        int heldBytes =
+                Math.max(heldRecord == null ? 0 : heldRecord.getBytes().length, renewalKeys.getRecordBytes(routingKey));
+        return record.getBytes().length > Math.max(StoreLimits.FREE_RECORD_BYTES, heldBytes);
+    }
+
+    private int computeGrowthBytes(RoutingKey routingKey, SignedRecord record) {
+        SignedRecord heldRecord = findRecord(routingKey);
+        return Math.max(
+                0,
+                StoreLimits.estimateHeapBytes(record)
+                        - (heldRecord == null ? 0 : StoreLimits.estimateHeapBytes(heldRecord)));
+    }
+
+    /** Returns the fraction in use of the limit on keys or of that on bytes, whichever is higher. */
     double getOccupancy() {
-        return (double) countKeys() / maxRecordCount;
+        return limits.computeOccupancy(countKeys(), usedBytes);
+    }
+
+    double getByteOccupancy() {
+        return limits.computeByteOccupancy(usedBytes);
     }
 
     private int countKeys() {
@@ -240,13 +270,15 @@ final class RecordStore {
             earlierWrite.callbacks.add(callback);
             return;
         }
-        if (!hasCapacity(routingKey)) {
+        if (!hasCapacity(routingKey) || !hasRoom(routingKey, record)) {
             callback.handleCompletion(false);
             return;
         }
         PendingWrite write = new PendingWrite(record, new ArrayList<>(List.of(callback)));
         pendingWrites.put(routingKey, write);
         pendingWriteCount++;
+        int reservedBytes = computeGrowthBytes(routingKey, record);
+        usedBytes += reservedBytes;
         // The record that this one replaces may have been acknowledged, which a restart must not hide (R1).
         SignedRecord tiedRecord = Stream.of(records.get(routingKey), earlierWrite == null ? null : earlierWrite.record)
                 .filter(other -> other != null && other.getStamp().rank().equals(stamp.rank()))
@@ -255,6 +287,7 @@ final class RecordStore {
         byte[] value = RecordLoader.encodeRow(record, tiedRecord);
         environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), value, durable -> {
             pendingWriteCount--;
+            usedBytes -= reservedBytes;
             pendingWrites.remove(routingKey, write);
             assert pendingWrites.size() <= pendingWriteCount : "a write has completed twice";
             (!durable ? failedWriteCounter : record.isClaim() ? claimCounter : storedCounter).increment();
@@ -339,6 +372,7 @@ final class RecordStore {
                 parameters.computeResumeExpiryMillis(
                         header, previous == null ? 0 : previous.resumeExpiryMillis, environment.clock()));
         (record.isClaim() ? claims : records).put(routingKey, record);
+        usedBytes += StoreLimits.estimateHeapBytes(record);
         pairedClaimCount += entriesByKey.containsKey(routingKey.toggleClaimBit()) ? 1 : 0;
         if (!record.isClaim()) {
             renewalKeys.addRecord(routingKey, record);
@@ -352,6 +386,8 @@ final class RecordStore {
     }
 
     private void removeRecord(RoutingKey routingKey) {
+        SignedRecord record = findRecord(routingKey);
+        usedBytes -= record == null ? 0 : StoreLimits.estimateHeapBytes(record);
         records.remove(routingKey);
         claims.remove(routingKey);
         renewalKeys.removeRecord(routingKey);

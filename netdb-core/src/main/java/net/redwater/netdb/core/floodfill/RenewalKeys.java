@@ -18,7 +18,14 @@ final class RenewalKeys {
     private final CryptoSuite crypto;
     private final NetworkDefinition network;
     private final Map<RoutingKey, List<RoutingKey>> renewalKeysByStoredKey = new HashMap<>();
-    private final Map<RoutingKey, Integer> recordCounts = new HashMap<>();
+    private final Map<RoutingKey, Holders> holdersByRenewalKey = new HashMap<>();
+
+    /** The stored records whose next versions may need one routing key, and the size of the largest that there has been. */
+    private record Holders(int recordCount, int recordBytes) {
+        Holders add(Holders other) {
+            return new Holders(recordCount + other.recordCount, Math.max(recordBytes, other.recordBytes));
+        }
+    }
 
     RenewalKeys(CryptoSuite crypto, NetworkDefinition network) {
         this.crypto = crypto;
@@ -26,7 +33,13 @@ final class RenewalKeys {
     }
 
     boolean containsKey(RoutingKey routingKey) {
-        return recordCounts.containsKey(routingKey);
+        return holdersByRenewalKey.containsKey(routingKey);
+    }
+
+    /** Returns the size of the record whose next version may need {@code routingKey}, or 0 if there is none. */
+    int getRecordBytes(RoutingKey routingKey) {
+        Holders holders = holdersByRenewalKey.get(routingKey);
+        return holders == null ? 0 : holders.recordBytes;
     }
 
     /** Covers every version that is dated within the retention of {@code record}. */
@@ -43,13 +56,18 @@ final class RenewalKeys {
                         record.getKey(), expiresAtMillis + network.parameters().maxClockSkewMillis())) {
             List<RoutingKey> routingKeys = network.getRoutingKeys(crypto, record, expiresAtMillis);
             renewalKeysByStoredKey.put(storedKey, routingKeys);
-            routingKeys.forEach(routingKey -> recordCounts.merge(routingKey, 1, Integer::sum));
+            Holders holders = new Holders(1, record.getBytes().length);
+            routingKeys.forEach(routingKey -> holdersByRenewalKey.merge(routingKey, holders, Holders::add));
         }
     }
 
     void removeRecord(RoutingKey storedKey) {
         for (RoutingKey routingKey : renewalKeysByStoredKey.getOrDefault(storedKey, List.of())) {
-            recordCounts.computeIfPresent(routingKey, (unused, count) -> count == 1 ? null : count - 1);
+            holdersByRenewalKey.computeIfPresent(
+                    routingKey,
+                    (unused, holders) -> holders.recordCount == 1
+                            ? null
+                            : new Holders(holders.recordCount - 1, holders.recordBytes));
         }
         renewalKeysByStoredKey.remove(storedKey);
     }

@@ -236,6 +236,9 @@ final class StoreHandler implements RequestHandler {
             return;
         }
         boolean missing = store.isMissing(routingKey, record.getStamp());
+        if (missing && !admitGrowth(waiter, record)) {
+            return;
+        }
         if (waiter.fromPublisher && missing) {
             Flow flow =
                     loadControl.createFlow(TrafficClass.FLOOD, stamp.headerHashPrefix(), waiter.request.getSource());
@@ -252,6 +255,20 @@ final class StoreHandler implements RequestHandler {
         if (missing) {
             announcer.announceRecord(new StampedKey(routingKey, record.getStamp()));
         }
+    }
+
+    /** Returns false if the query has been refused, because {@code record} does not fit or has not paid for its size. */
+    private boolean admitGrowth(Waiter waiter, SignedRecord record) {
+        RoutingKey routingKey = waiter.query.routingKey();
+        boolean hasRoom = store.hasRoom(routingKey, record);
+        int priceBits = hasRoom ? pricing.getGrowthPriceBits(routingKey, record) : 0;
+        if (hasRoom && isPaid(waiter.query, priceBits)) {
+            return true;
+        }
+        if (waiters.removeWaiter(waiter)) {
+            refuseAsBusy(waiter, priceBits, priceBits > 0);
+        }
+        return false;
     }
 
     private boolean answerIfDurable(Waiter waiter) {
@@ -340,8 +357,12 @@ final class StoreHandler implements RequestHandler {
     }
 
     private void refuseAsBusy(Waiter waiter, int priceBits) {
+        refuseAsBusy(
+                waiter, priceBits, priceBits > 0 && priceBits == pricing.getSpacePriceBits(waiter.query.routingKey()));
+    }
+
+    private void refuseAsBusy(Waiter waiter, int priceBits, boolean isSpacePrice) {
         busyCounter.increment();
-        boolean isSpacePrice = priceBits > 0 && priceBits == pricing.getSpacePriceBits(waiter.query.routingKey());
         waiter.request.refuse(new DirectoryReply.Busy(RETRY_AFTER_MILLIS, priceBits, isSpacePrice).encode());
     }
 }

@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.floodfill;
 
 import net.redwater.netdb.core.directory.ProofOfWork;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Clock;
 
@@ -51,9 +52,19 @@ final class StorePricing {
 
     /** Returns the price of the space for {@code routingKey}: nothing for a key that is held, and most for the last. */
     int getSpacePriceBits(RoutingKey routingKey) {
-        double scarcity = (Math.min(1, store.getOccupancy()) - MAX_FREE_OCCUPANCY) / (1 - MAX_FREE_OCCUPANCY);
-        return scarcity <= 0 || store.isHeldKey(routingKey)
-                ? 0
-                : MIN_BITS + (int) Math.round(scarcity * (ProofOfWork.MAX_BITS - MIN_BITS));
+        int priceBits = computeSpacePriceBits(store.getOccupancy());
+        return priceBits == 0 || store.isHeldKey(routingKey) ? 0 : priceBits;
+    }
+
+    /** Returns the price of the bytes by which {@code record} enlarges a held key. Its query has not shown that size. */
+    int getGrowthPriceBits(RoutingKey routingKey, SignedRecord record) {
+        return store.isHeldKey(routingKey) && store.isEnlarged(routingKey, record)
+                ? computeSpacePriceBits(store.getByteOccupancy())
+                : 0;
+    }
+
+    private static int computeSpacePriceBits(double occupancy) {
+        double scarcity = (Math.min(1, occupancy) - MAX_FREE_OCCUPANCY) / (1 - MAX_FREE_OCCUPANCY);
+        return scarcity <= 0 ? 0 : MIN_BITS + (int) Math.round(scarcity * (ProofOfWork.MAX_BITS - MIN_BITS));
     }
 }

@@ -17,6 +17,7 @@ import net.redwater.netdb.core.exchange.DirectChannel;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.hosting.PublisherFactory;
@@ -135,7 +136,7 @@ public final class RouterNode {
                 membership,
                 directChannel,
                 loadControl,
-                options.maxRecordCount());
+                StoreLimits.ofHeap(options.maxRecordCount(), options.heapBytes()));
         Environment clientEnvironment = environment.withRandomStream("client");
         clientFactory = new ClientFactory(clientEnvironment, network, identity, membership, loadControl);
         publisherFactory = new PublisherFactory(clientEnvironment, network.parameters(), identity, clientFactory);

@@ -18,6 +18,7 @@ import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.floodfill.FloodfillServer;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.hosting.PublisherFactory;
 import net.redwater.netdb.core.membership.TableState;
@@ -128,7 +129,11 @@ final class DirectoryFixture {
     }
 
     DirectoryReply query(Router floodfill) {
-        return query(floodfill, new LookupQuery(routingKey, VersionStamp.NONE).encode(), null);
+        return query(floodfill, routingKey);
+    }
+
+    DirectoryReply query(Router floodfill, RoutingKey key) {
+        return query(floodfill, new LookupQuery(key, VersionStamp.NONE).encode(), null);
     }
 
     private DirectoryReply query(Router floodfill, byte[] payload, byte[] upload) {
@@ -169,6 +174,7 @@ final class DirectoryFixture {
         int firstTunnelName = 1;
         QuantileRange tunnelQuantiles = QuantileRange.ALL;
 
+        StoreLimits storeLimits = StoreLimits.ofHeap(MAX_RECORD_COUNT, StoreLimits.DEFAULT_HEAP_BYTES);
         boolean hasSlack = true;
         double pressure;
         TableState tableState = TableState.WRITABLE;
@@ -195,13 +201,7 @@ final class DirectoryFixture {
             });
             publisherFactory = new PublisherFactory(host.getEnvironment(), definition.parameters(), identity, factory);
             server = new FloodfillServer(
-                    host.getEnvironment(),
-                    definition,
-                    identity,
-                    this,
-                    channel,
-                    exchange.getLoadControl(),
-                    MAX_RECORD_COUNT);
+                    host.getEnvironment(), definition, identity, this, channel, exchange.getLoadControl(), storeLimits);
             for (RequestType type : FloodfillServer.REQUEST_TYPES) {
                 exchange.registerHandler(
                         type,

@@ -52,7 +52,7 @@ final class RouterConfigFile {
                 # The limit on everything that this router sends, in units of 1,000 bytes per second.
                 bandwidth_kbytes_per_second = %s
 
-                # How many records to hold as a floodfill. Each takes up to 4 KiB of memory and of disk.
+                # How many records to hold as a floodfill. The heap limits their bytes too.
                 max_record_count = %s
 
                 # The UDP socket. 0.0.0.0 and [::] both mean every address of the network's IP version.
