@@ -96,10 +96,15 @@ public final class NetdbCommand {
     public static void main(String[] arguments) {
         // Digits, letter case and encoding of the output must not depend on the host's locale.
         Locale.setDefault(Locale.ROOT);
-        System.exit(createCommandLine(arguments)
+        int exitCode = createCommandLine(arguments)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
-                .execute(arguments));
+                .execute(arguments);
+        // The launcher asks for another code, to distinguish a negative result from a JVM that cannot start.
+        System.exit(
+                exitCode == ExitCodes.NEGATIVE_RESULT
+                        ? Integer.getInteger("netdb.negativeResultCode", exitCode)
+                        : exitCode);
     }
 
     /** Returns a command line that can execute {@code arguments}; without arguments it has every subcommand. */
