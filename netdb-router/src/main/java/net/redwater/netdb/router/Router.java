@@ -153,8 +153,10 @@ public final class Router implements AutoCloseable {
             replyMonitor.recordReceivedDatagram(source, datagram);
             node.handleDatagram(source, datagram);
         });
-        // The advertised address may be assigned to this host, or removed, at any time.
-        socket.followAddress(environment.scheduler(), () -> config.resolveUdpListen(network));
+        if (config.udpListen().isWildcard()) {
+            socket.permitWildcard();
+        }
+        socket.followAddresses(environment.scheduler(), node::getAdvertisedEndpoints);
         node.runOnFirstTable(resources::deleteFirstStartMarker);
         if (resources.needsPreviousRecord() || options.needsPreviousRecord()) {
             node.lookupPreviousRecord(options.needsPreviousRecord(), result -> {

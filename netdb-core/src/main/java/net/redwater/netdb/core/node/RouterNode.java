@@ -334,6 +334,11 @@ public final class RouterNode {
         return membership.getDocuments().exportNetwork(position -> !membership.isSilent(position));
     }
 
+    /** Returns the endpoints at which this router asks others to reach it. Its requests should leave from their addresses. */
+    public List<Endpoint> getAdvertisedEndpoints() {
+        return presence.getAdvertisedEndpoints();
+    }
+
     public Membership getMembership() {
         return membership;
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
@@ -147,6 +148,12 @@ public final class Presence implements RelaySource {
     /** Returns whether {@code endpoint} is the one at which this router asks others to reach it. */
     public boolean isOwnEndpoint(Endpoint endpoint) {
         return endpoint.equals(ownEndpoint);
+    }
+
+    /** Returns the configured endpoint, or else the discovered one while it is advertised. */
+    public List<Endpoint> getAdvertisedEndpoints() {
+        return Stream.ofNullable(settings.endpointFixed() ? settings.endpoint() : ownEndpoint)
+                .toList();
     }
 
     /** Returns the endpoint in this router's record, if it keeps failing its tests. */

@@ -70,4 +70,9 @@ public enum DatagramType {
     public boolean isTunnelTraffic() {
         return code >= BUILD_REQUEST.code;
     }
+
+    /** Returns whether the sender acts on its own initiative, and so answers no datagram that has reached one of its addresses. */
+    public boolean isRequest() {
+        return this == QUERY || this == PULL || this == UPLOAD || this == BUILD_REQUEST;
+    }
 }

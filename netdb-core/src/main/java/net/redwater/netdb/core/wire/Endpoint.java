@@ -29,6 +29,11 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
         return ofIpv4(IPV4_LOOPBACK_ADDRESS, port);
     }
 
+    /** Returns {@code port} of {@code 0.0.0.0} or {@code ::}. */
+    public static Endpoint ofWildcard(boolean ipv4, int port) {
+        return ipv4 ? ofIpv4(0, port) : new Endpoint(0, 0, port);
+    }
+
     /** Converts a resolved socket address. */
     public static Endpoint of(InetSocketAddress socketAddress) {
         ByteBuffer address = ByteBuffer.wrap(socketAddress.getAddress().getAddress());
@@ -68,6 +73,10 @@ public record Endpoint(long addressHigh, long addressLow, int port) implements C
     /** Returns the size of a datagram to or from this endpoint, IP and UDP headers included. */
     public int getWireBytes(int payloadBytes) {
         return payloadBytes + (isIpv4() ? IPV4_HEADER_BYTES : IPV6_HEADER_BYTES);
+    }
+
+    public boolean hasSameAddress(Endpoint other) {
+        return addressHigh == other.addressHigh && addressLow == other.addressLow;
     }
 
     public Endpoint withPort(int newPort) {

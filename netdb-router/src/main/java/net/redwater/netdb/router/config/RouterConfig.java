@@ -1,8 +1,5 @@
 package net.redwater.netdb.router.config;
 
-import java.net.InetAddress;
-import java.net.NetworkInterface;
-import java.net.SocketException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -14,6 +11,7 @@ import net.redwater.netdb.core.routing.DestinationPolicy;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.wire.AddressScope;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.router.runtime.HostAddresses;
 
 /**
  * One router's settings, as in {@code router.toml}.
@@ -76,12 +74,11 @@ public record RouterConfig(
             }
         });
         if (udpListen.isWildcard()) {
-            // A wildcard socket replies from the host's primary address, and peers ignore a reply from another than
-            // they asked.
-            if (udpAdvertise.filter(RouterConfig::isLocalAddress).isPresent()) {
+            // Routers with different addresses of one host may share a port.
+            if (udpAdvertise.filter(HostAddresses::isAssigned).isPresent()) {
                 return udpAdvertise.get().withPort(udpListen.port());
             }
-            return ipv4 ? Endpoint.ofIpv4(0, udpListen.port()) : new Endpoint(0, 0, udpListen.port());
+            return Endpoint.ofWildcard(ipv4, udpListen.port());
         }
         requireIpVersion("udp_listen", udpListen, ipv4);
         return udpListen;
@@ -103,16 +100,6 @@ public record RouterConfig(
                 bandwidthKbytesPerSecond * BYTES_PER_KBYTE,
                 maxRecordCount,
                 membershipCache);
-    }
-
-    private static boolean isLocalAddress(Endpoint endpoint) {
-        InetAddress address = endpoint.toSocketAddress().getAddress();
-        try {
-            return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
-        } catch (SocketException denied) {
-            // A sandbox may forbid listing the interfaces; the wildcard is right for most hosts.
-            return false;
-        }
     }
 
     private static void requireIpVersion(String name, Endpoint endpoint, boolean ipv4) {

@@ -10,6 +10,7 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketProtocolFamily;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
+import java.util.List;
 import net.redwater.netdb.core.wire.Endpoint;
 import org.slf4j.Logger;
 
@@ -54,22 +56,32 @@ final class DatagramChannels {
     }
 
     /**
-     * Binds a second channel to {@code endpoint}, on the port of {@code oldChannel}, so that the port is never free. SO_REUSEPORT is set
+     * Binds a further channel to {@code endpoint}, on the port of {@code openChannels}, so that the port is never free. SO_REUSEPORT is set
      * only during this call: while it is set, another process of the same user could bind the port too.
      */
-    static DatagramChannel bindReplacement(DatagramChannel oldChannel, Endpoint endpoint) throws IOException {
+    static DatagramChannel bindBeside(List<DatagramChannel> openChannels, Endpoint endpoint) throws IOException {
+        DatagramChannel firstChannel = openChannels.get(0);
         try {
-            setReusePort(oldChannel, true);
             try {
+                openChannels.forEach(channel -> setReusePort(channel, true));
                 DatagramChannel channel =
-                        bind(oldChannel.eventLoop(), oldChannel instanceof EpollDatagramChannel, endpoint, true);
+                        bind(firstChannel.eventLoop(), firstChannel instanceof EpollDatagramChannel, endpoint, true);
                 setReusePort(channel, false);
                 return channel;
             } finally {
-                setReusePort(oldChannel, false);
+                openChannels.forEach(channel -> setReusePort(channel, false));
             }
-        } catch (ChannelException exception) {
+        } catch (ChannelException | UnsupportedOperationException exception) {
             throw new IOException("cannot open a UDP socket: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Makes {@code channel} report the destination of each IPv4 datagram, and returns whether it does. Netty has no such option for IPv6. */
+    static boolean reportRecipients(DatagramChannel channel) {
+        try {
+            return channel.config().setOption(EpollChannelOption.IP_RECVORIGDSTADDR, true);
+        } catch (ChannelException denied) {
+            return false;
         }
     }
 
@@ -90,7 +102,7 @@ final class DatagramChannels {
         DatagramChannel channel = useEpoll ? createEpollChannel(family) : createNioChannel(family);
         channel.config().setAllocator(PooledByteBufAllocator.DEFAULT).setWriteBufferWaterMark(SEND_QUEUE_BYTES);
 
-        enlargeReceiveBuffer(channel);
+        enlargeReceiveBuffer(channel, !reusePort);
         if (reusePort) {
             setReusePort(channel, true);
         }
@@ -110,18 +122,20 @@ final class DatagramChannels {
     }
 
     /** A sandbox may deny the option. The default buffer only loses more datagrams during a pause. */
-    private static void enlargeReceiveBuffer(DatagramChannel channel) {
+    private static void enlargeReceiveBuffer(DatagramChannel channel, boolean isFirstChannel) {
         try {
             channel.config().setReceiveBufferSize(SOCKET_RECEIVE_BUFFER_BYTES);
             int grantedBytes = channel.config().getReceiveBufferSize();
-            if (grantedBytes < SOCKET_RECEIVE_BUFFER_BYTES) {
+            if (isFirstChannel && grantedBytes < SOCKET_RECEIVE_BUFFER_BYTES) {
                 LOG.info(
                         "The UDP receive buffer has {} bytes instead of {}, so a pause loses more datagrams. On Linux, raise net.core.rmem_max.",
                         grantedBytes,
                         SOCKET_RECEIVE_BUFFER_BYTES);
             }
         } catch (ChannelException denied) {
-            LOG.warn("Cannot enlarge the UDP receive buffer: {}", denied.getMessage());
+            if (isFirstChannel) {
+                LOG.warn("Cannot enlarge the UDP receive buffer: {}", denied.getMessage());
+            }
         }
     }
 

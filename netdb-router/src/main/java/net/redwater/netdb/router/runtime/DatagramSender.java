@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
@@ -25,12 +24,17 @@ final class DatagramSender {
 
     private static final BatchBuffer SEND_BUFFER = new BatchBuffer();
 
+    /** Binds and initializes a channel with the address of the current one. */
+    interface ChannelFactory {
+        DatagramChannel createChannel() throws IOException;
+    }
+
     private record PendingWrite(Endpoint destination, byte[] datagram, ChannelFuture future) {}
 
     /** The writes that the kernel has not accepted, oldest first. The channel's high water mark bounds it. */
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-    private final Consumer<DatagramChannel> channelInitializer;
+    private final ChannelFactory channelFactory;
     private DatagramChannel channel;
     private boolean stallCheckScheduled;
     private long errorCount;
@@ -38,10 +42,9 @@ final class DatagramSender {
     /** Guarded by this, like the assignment of {@code channel}, because {@link #close} may run on another thread. */
     private boolean closed;
 
-    /** {@code channelInitializer} is called for each channel that replaces {@code channel}. */
-    DatagramSender(DatagramChannel channel, Consumer<DatagramChannel> channelInitializer) {
+    DatagramSender(DatagramChannel channel, ChannelFactory channelFactory) {
         this.channel = channel;
-        this.channelInitializer = channelInitializer;
+        this.channelFactory = channelFactory;
     }
 
     DatagramChannel getChannel() {
@@ -53,8 +56,12 @@ final class DatagramSender {
         return errorCount;
     }
 
-    /** Queues {@code datagram} for the next {@link #flushDatagrams}. */
+    /** Queues {@code datagram} for the next {@link #flushDatagrams}, or drops it if the queue is full. */
     void writeDatagram(Endpoint destination, byte[] datagram) {
+        if (!channel.isWritable()) {
+            errorCount++;
+            return;
+        }
         ByteBuf content = SEND_BUFFER.allocate(datagram.length).writeBytes(datagram);
         ChannelFuture future = channel.write(new DatagramPacket(content, destination.toSocketAddress()));
         pendingWrites.add(new PendingWrite(destination, datagram, future));
@@ -62,6 +69,9 @@ final class DatagramSender {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     void flushDatagrams() {
+        if (pendingWrites.isEmpty()) {
+            return;
+        }
         channel.flush();
         removeCompletedWrites();
         PendingWrite blockedWrite = pendingWrites.peek();
@@ -94,25 +104,24 @@ final class DatagramSender {
     private void checkStall(PendingWrite blockedWrite) {
         stallCheckScheduled = false;
         if (!blockedWrite.future().isDone()) {
-            replaceChannel(Endpoint.of(channel.localAddress()));
+            replaceChannel();
         }
         flushDatagrams();
     }
 
-    /** If {@code endpoint} cannot be bound, the old channel stays in use. */
+    /** If no channel can be bound, the old channel stays in use. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    synchronized void replaceChannel(Endpoint endpoint) {
+    private synchronized void replaceChannel() {
         if (closed) {
             return;
         }
         DatagramChannel oldChannel = channel;
         try {
-            channel = DatagramChannels.bindReplacement(oldChannel, endpoint);
+            channel = channelFactory.createChannel();
         } catch (IOException exception) {
             errorCount++;
             return;
         }
-        channelInitializer.accept(channel);
         removeCompletedWrites();
         List<PendingWrite> unsentWrites = List.copyOf(pendingWrites);
         pendingWrites.clear();

@@ -3,11 +3,13 @@ package net.redwater.netdb.router.runtime;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,8 +26,8 @@ public final class UdpSocket implements Transport, AutoCloseable {
     private static final int MAX_SEND_BATCH_SIZE = 64;
     private static final long ADDRESS_CHECK_INTERVAL_MILLIS = 2000;
 
-    private final DatagramSender sender;
-    private volatile Endpoint localEndpoint;
+    private final SourceTable sources;
+    private final EventLoop eventLoop;
     private final Consumer<Throwable> errorHandler;
     private final Runnable flushTask = this::flushDatagrams;
     private volatile BiConsumer<Endpoint, byte[]> receiver = (source, datagram) -> {};
@@ -40,23 +42,26 @@ public final class UdpSocket implements Transport, AutoCloseable {
     private long errorCount;
 
     UdpSocket(DatagramChannel channel, Consumer<Throwable> errorHandler) {
-        this.sender = new DatagramSender(channel, this::initializeChannel);
+        sources = new SourceTable(
+                channel, this::initializeChannel, HostAddresses::isAssigned, SystemClock.INSTANCE::getMonotonicMillis);
+        eventLoop = channel.eventLoop();
         this.errorHandler = errorHandler;
-        initializeChannel(channel);
+        initializeChannel(sources.getSources().get(0), channel);
     }
 
     public Endpoint getLocalEndpoint() {
-        return localEndpoint;
+        return sources.getLocalEndpoint();
     }
 
-    /** Moves the socket to the address that {@code addressSupplier} returns, now and whenever that changes. Must be called on the loop. */
-    public void followAddress(Scheduler scheduler, Supplier<Endpoint> addressSupplier) {
-        scheduler.schedule(ADDRESS_CHECK_INTERVAL_MILLIS, () -> followAddress(scheduler, addressSupplier));
-        Endpoint endpoint = addressSupplier.get().withPort(localEndpoint.port());
-        if (!endpoint.equals(localEndpoint)) {
-            sender.replaceChannel(endpoint);
-            sender.flushDatagrams();
-        }
+    /** Permits all addresses of the host, for a socket that is bound to one only because that is advertised. Must be called on the loop. */
+    public void permitWildcard() {
+        sources.permitWildcard();
+    }
+
+    /** Sends requests from the addresses that {@code endpointSupplier} returns, whenever the host has them. Must be called on the loop. */
+    public void followAddresses(Scheduler scheduler, Supplier<List<Endpoint>> endpointSupplier) {
+        scheduler.schedule(ADDRESS_CHECK_INTERVAL_MILLIS, () -> followAddresses(scheduler, endpointSupplier));
+        sources.updateAddresses(endpointSupplier.get());
     }
 
     /** Sets what is called on the loop for each datagram. Until then datagrams are discarded. */
@@ -76,40 +81,34 @@ public final class UdpSocket implements Transport, AutoCloseable {
 
     /** Must be called on the loop. */
     public TrafficCounts getTraffic() {
-        int headerBytes = localEndpoint.getWireBytes(0);
         return new TrafficCounts(
-                sentBytes + sentDatagrams * headerBytes,
-                sentDatagrams,
-                receivedBytes + receivedDatagrams * headerBytes,
-                receivedDatagrams,
-                errorCount + sender.getErrorCount());
+                sentBytes, sentDatagrams, receivedBytes, receivedDatagrams, errorCount + sources.getErrorCount());
     }
 
     /** Must be called on the loop. */
     @Override
     public void send(Endpoint destination, byte[] datagram) {
-        DatagramChannel channel = sender.getChannel();
-        if (!channel.isWritable()) {
-            errorCount++;
-            return;
-        }
-        sender.writeDatagram(destination, datagram);
-        sentBytes += datagram.length;
+        sources.writeDatagram(destination, datagram);
+        sentBytes += destination.getWireBytes(datagram.length);
         sentDatagrams++;
         unflushedCount++;
         if (unflushedCount == MAX_SEND_BATCH_SIZE) {
             flushDatagrams();
         } else if (unflushedCount == 1 && !reading) {
-            channel.eventLoop().execute(flushTask);
+            eventLoop.execute(flushTask);
         }
     }
 
     @Override
     public void setLookupFilter(LookupFilter filter) {
         lookupFilter = filter;
-        if (sender.getChannel() instanceof EpollDatagramChannel epollChannel) {
+        sources.getSources().forEach(source -> attachFilter(source.getSender().getChannel()));
+    }
+
+    private void attachFilter(DatagramChannel channel) {
+        if (lookupFilter != null && channel instanceof EpollDatagramChannel epollChannel) {
             try {
-                SocketFilter.attachFilter(epollChannel, filter);
+                SocketFilter.attachFilter(epollChannel, lookupFilter);
             } catch (ChannelException refused) {
                 errorCount++;
             }
@@ -119,33 +118,42 @@ public final class UdpSocket implements Transport, AutoCloseable {
     /** Sends what is queued and releases the port. Callable on this socket's loop, or on a thread that is no loop. */
     @Override
     public void close() {
-        sender.close();
+        sources.close();
     }
 
-    private void initializeChannel(DatagramChannel channel) {
-        localEndpoint = Endpoint.of(channel.localAddress());
-        channel.pipeline().addLast(new InboundHandler());
-        if (lookupFilter != null) {
-            setLookupFilter(lookupFilter);
-        }
+    private void initializeChannel(SourceTable.Source source, DatagramChannel channel) {
+        boolean recipientsReported = source.getEndpoint().isWildcard() && DatagramChannels.reportRecipients(channel);
+        channel.pipeline().addLast(new InboundHandler(source, recipientsReported));
+        attachFilter(channel);
     }
 
     private void flushDatagrams() {
         if (unflushedCount > 0) {
             unflushedCount = 0;
-            sender.flushDatagrams();
+            sources.flushDatagrams();
         }
     }
 
     private final class InboundHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+        private final SourceTable.Source source;
+        private final boolean recipientsReported;
+
+        InboundHandler(SourceTable.Source source, boolean recipientsReported) {
+            this.source = source;
+            this.recipientsReported = recipientsReported;
+        }
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
             reading = true;
-            receivedBytes += packet.content().readableBytes();
+            Endpoint peer = Endpoint.of(packet.sender());
+            receivedBytes += peer.getWireBytes(packet.content().readableBytes());
             receivedDatagrams++;
             if (packet.content().readableBytes() <= maxReceivedBytes
                     && context.channel().isOpen()) {
-                receiver.accept(Endpoint.of(packet.sender()), ByteBufUtil.getBytes(packet.content()));
+                sources.recordReceipt(
+                        source, peer, recipientsReported && peer.isIpv4() ? Endpoint.of(packet.recipient()) : null);
+                receiver.accept(peer, ByteBufUtil.getBytes(packet.content()));
             }
         }
 

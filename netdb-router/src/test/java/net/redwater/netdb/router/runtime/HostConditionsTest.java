@@ -67,12 +67,12 @@ class HostConditionsTest {
             InetSocketAddress advertised = EndpointText.parse(
                             "127.0.0.2:" + server.getLocalEndpoint().port())
                     .toSocketAddress();
-            Queue<Endpoint> addresses = new ArrayDeque<>(List.of(server.getLocalEndpoint(), Endpoint.of(advertised)));
+            Queue<List<Endpoint>> addresses = new ArrayDeque<>(List.of(List.of(), List.of(Endpoint.of(advertised))));
             Queue<Runnable> timers = new ArrayDeque<>();
             CompletableFuture.runAsync(
                             () -> {
                                 server.setReceiver(server::send);
-                                server.followAddress(
+                                server.followAddresses(
                                         (delayMillis, task) -> {
                                             timers.add(task);
                                             return Cancellable.NONE;
