@@ -11,24 +11,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.runtime.Cancellable;
 
 /** Carries API calls to the router's loop and their results to callback threads. Every future completes. */
 final class CallDispatcher {
-    static final int MAX_PENDING_CALL_COUNT = 16_384;
     static final int MAX_QUEUED_TASK_COUNT = 4096;
 
-    /** Queries end at once, and must still work while other calls are at their limit. */
-    private static final int MAX_PENDING_QUERY_COUNT = 2 * MAX_PENDING_CALL_COUNT;
-
     static final Failure CLOSED = new Failure.Unavailable("the router is closed");
-    private static final Failure OVERLOADED =
-            new Failure.Busy(Duration.ofSeconds(1), "the router has " + MAX_PENDING_CALL_COUNT + " calls in progress");
     private static final Failure PUBLICATION_REFUSED =
             new Failure.Rejected("the router's loop has too many calls waiting to start a publication; start it again");
 
     private final Executor loop;
     private final CallbackPool callbackPool;
+    private final int maxPendingCallCount;
+
+    /** Queries end at once, and must still work while other calls are at their limit. */
+    private final int maxPendingQueryCount;
+
     private volatile Consumer<Failure.Busy> publishRefusalListener = refusal -> {};
 
     /** Calls that the loop has not taken yet. Cancelled ones count too, which bounds the loop's queue. */
@@ -40,10 +40,16 @@ final class CallDispatcher {
     private volatile boolean closed;
 
     CallDispatcher(Executor loop) {
-        this(loop, new CallbackPool(new DefaultThreadFactory("netdb-callback", true)));
+        this(loop, ClientLimits.DEFAULT);
     }
 
-    CallDispatcher(Executor loop, CallbackPool callbackPool) {
+    CallDispatcher(Executor loop, ClientLimits limits) {
+        this(loop, new CallbackPool(new DefaultThreadFactory("netdb-callback", true)), limits);
+    }
+
+    CallDispatcher(Executor loop, CallbackPool callbackPool, ClientLimits limits) {
+        maxPendingCallCount = limits.maxCallCount();
+        maxPendingQueryCount = 2 * maxPendingCallCount;
         this.loop = loop;
         this.callbackPool = callbackPool;
     }
@@ -54,7 +60,7 @@ final class CallDispatcher {
      * @param failureMapper gives the result if the router is closed or overloaded
      */
     <T> CompletableFuture<T> submitOperation(Consumer<Consumer<T>> operation, Function<Failure, T> failureMapper) {
-        return submitOperation(operation, failureMapper, MAX_PENDING_CALL_COUNT);
+        return submitOperation(operation, failureMapper, maxPendingCallCount);
     }
 
     private <T> CompletableFuture<T> submitOperation(
@@ -71,7 +77,7 @@ final class CallDispatcher {
     /** Like {@link #submitOperation}, and cancels the operation if the caller cancels the future or completes it itself. */
     <T> CompletableFuture<T> submitCancellable(
             Function<Consumer<T>, Cancellable> operation, Function<Failure, T> failureMapper) {
-        return submitCall(operation, new Call<>(failureMapper, true), MAX_PENDING_CALL_COUNT);
+        return submitCall(operation, new Call<>(failureMapper, true), maxPendingCallCount);
     }
 
     private <T> CompletableFuture<T> submitCall(
@@ -81,7 +87,8 @@ final class CallDispatcher {
         if (closed) {
             call.fail(CLOSED);
         } else if (pendingCalls.size() > maxCallCount || queuedCallCount.get() >= maxCallCount) {
-            call.fail(OVERLOADED);
+            call.fail(new Failure.Busy(
+                    Duration.ofSeconds(1), "the router has " + maxPendingCallCount + " calls in progress"));
         } else {
             queuedCallCount.incrementAndGet();
             loop.execute(() -> call.start(operation));
@@ -119,7 +126,7 @@ final class CallDispatcher {
                     observer.handleResult(PUBLICATION_REFUSED);
                     return PUBLICATION_REFUSED;
                 },
-                MAX_PENDING_QUERY_COUNT);
+                maxPendingQueryCount);
     }
 
     /** The timeout ends only the wait. A store that has been sent cannot be recalled, so the publish continues, and counts toward the limit on calls. */
@@ -146,7 +153,7 @@ final class CallDispatcher {
                 failure -> {
                     throw new IllegalStateException(failure.message());
                 },
-                MAX_PENDING_QUERY_COUNT);
+                maxPendingQueryCount);
     }
 
     /** Queues a task of an open client or publication. It is never refused, since it may release resources. */

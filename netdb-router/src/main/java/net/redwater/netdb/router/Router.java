@@ -209,7 +209,7 @@ public final class Router implements AutoCloseable {
         RouterIdentity identity = directory.loadIdentity();
         String apiToken = directory.readApiToken();
         RouterResources resources = new RouterResources(directory, config.resolveUdpListen(network));
-        CallDispatcher dispatcher = new CallDispatcher(resources.getScheduler());
+        CallDispatcher dispatcher = new CallDispatcher(resources.getScheduler(), config.getClientLimits());
         try {
             return CompletableFuture.supplyAsync(
                             () -> new Router(

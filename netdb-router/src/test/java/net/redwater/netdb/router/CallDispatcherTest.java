@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.client.ClientLimits;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +29,7 @@ class CallDispatcherTest {
     void refusesCallsOverLimitAndFailsPendingOnesOnClose() {
         List<CompletableFuture<PublishResult>> pendingCalls = Stream.generate(
                         () -> dispatcher.submitPublish(callback -> {}))
-                .limit(CallDispatcher.MAX_PENDING_CALL_COUNT)
+                .limit(ClientLimits.DEFAULT.maxCallCount())
                 .toList();
 
         assertThat(dispatcher.submitPublish(callback -> {}).join()).isInstanceOf(Failure.Busy.class);
@@ -130,7 +131,7 @@ class CallDispatcherTest {
         CallDispatcher stalledDispatcher = new CallDispatcher(loopQueue::add);
         try {
             stalledDispatcher.submitPublish(callback -> started.add("publish")).cancel(false);
-            for (int count = 0; count < 2 * CallDispatcher.MAX_PENDING_CALL_COUNT; count++) {
+            for (int count = 0; count < 2 * ClientLimits.DEFAULT.maxCallCount(); count++) {
                 stalledDispatcher
                         .<Failure>submitCancellable(
                                 callback -> {
@@ -140,7 +141,7 @@ class CallDispatcherTest {
                                 failure -> failure)
                         .cancel(false);
             }
-            assertThat(loopQueue.size()).isEqualTo(CallDispatcher.MAX_PENDING_CALL_COUNT);
+            assertThat(loopQueue.size()).isEqualTo(ClientLimits.DEFAULT.maxCallCount());
 
             loopQueue.forEach(Runnable::run);
             assertThat(started).containsExactly("publish");

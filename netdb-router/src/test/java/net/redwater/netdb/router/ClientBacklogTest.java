@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class ClientBacklogTest {
         try {
             assertThatThrownBy(() -> {
                         for (int count = 0;
-                                count < 2 * CallDispatcher.MAX_PENDING_CALL_COUNT && permits.tryAcquire();
+                                count < 2 * ClientLimits.DEFAULT.maxCallCount() && permits.tryAcquire();
                                 count++) {
                             Client.open(stalledDispatcher, metrics, () -> null, starter -> null, permits::release)
                                     .close();
@@ -30,7 +31,7 @@ class ClientBacklogTest {
 
             assertThat(queuedTaskCount.get())
                     .as("tasks in the loop's queue")
-                    .isLessThanOrEqualTo(CallDispatcher.MAX_PENDING_CALL_COUNT);
+                    .isLessThanOrEqualTo(ClientLimits.DEFAULT.maxCallCount());
         } finally {
             stalledDispatcher.close();
         }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.HostRole;
@@ -54,7 +55,7 @@ class HostingCallLimitsTest {
         AtomicBoolean saved = new AtomicBoolean();
         List<CompletableFuture<PublishResult>> pendingCalls = Stream.generate(
                         () -> dispatcher.submitPublish(callback -> {}))
-                .limit(CallDispatcher.MAX_PENDING_CALL_COUNT)
+                .limit(ClientLimits.DEFAULT.maxCallCount())
                 .toList();
 
         try (Publication publication = host.publish(createService("limit"), RECORD, new PublicationObserver() {

@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.router.monitoring.OperationMetrics;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class LookupTimeoutHealthTest {
         OperationMetrics metrics = new OperationMetrics();
         Client client = Client.open(dispatcher, metrics, () -> null, starter -> null, () -> {});
         try {
-            for (int index = 0; index < CallDispatcher.MAX_PENDING_CALL_COUNT; index++) {
+            for (int index = 0; index < ClientLimits.DEFAULT.maxCallCount(); index++) {
                 var unused = client.lookup(new RecordKey(1, 2, 3, index));
             }
             for (int index = 0; index < 3; index++) {

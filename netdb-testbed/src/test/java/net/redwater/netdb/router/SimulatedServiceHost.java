@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.crypto.ForwardingCryptoSuite;
 import net.redwater.netdb.core.crypto.SigningKeyPair;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -271,7 +272,8 @@ final class SimulatedServiceHost implements NodeCustomizer {
     /** Wired as in {@link Router}. */
     private final class HostProcess {
         private final RouterNode node;
-        private final CallDispatcher dispatcher = new CallDispatcher(Runnable::run, CALLBACK_POOL);
+        private final CallDispatcher dispatcher =
+                new CallDispatcher(Runnable::run, CALLBACK_POOL, ClientLimits.DEFAULT);
         private final PublisherTable publishers;
         private final DurabilityGate gate;
         private final ServiceRegistry registry;

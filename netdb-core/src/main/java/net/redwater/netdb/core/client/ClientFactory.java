@@ -25,6 +25,7 @@ public final class ClientFactory {
     private final Admission admission;
     private final AttemptQueue attemptQueue;
     private final PendingStores pendingStores = new PendingStores();
+    private final ClientLimits limits;
     private final RecordValidator validator;
     private final VersionMemory versionMemory;
 
@@ -33,7 +34,9 @@ public final class ClientFactory {
             NetworkDefinition network,
             RouterIdentity routerIdentity,
             MembershipView membership,
-            Admission admission) {
+            Admission admission,
+            ClientLimits limits) {
+        this.limits = limits;
         this.admission = admission;
         attemptQueue = new AttemptQueue(environment, admission);
         this.environment = environment;
@@ -41,7 +44,7 @@ public final class ClientFactory {
         this.routerIdentity = routerIdentity;
         this.membership = membership;
         validator = new RecordValidator(environment.crypto(), environment.clock(), network.parameters());
-        versionMemory = new VersionMemory(environment, network.parameters());
+        versionMemory = new VersionMemory(environment, network.parameters(), limits.maxVersionCount());
     }
 
     /** Creates a client. The same {@code identityName} on the same router resumes the same memory of versions. */
@@ -49,7 +52,8 @@ public final class ClientFactory {
         return new DirectoryClient(
                 createContext(tunnels),
                 versionMemory,
-                environment.crypto().deriveKey(routerIdentity.seed(), "netdb client " + identityName));
+                environment.crypto().deriveKey(routerIdentity.seed(), "netdb client " + identityName),
+                limits);
     }
 
     /** Creates the context of a service's publisher. */

@@ -26,8 +26,8 @@ public final class DirectoryClient {
     private long operationCount;
 
     /** Creates an application's client, whose share of {@code versionMemory} is limited. */
-    DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret) {
-        this(context, key -> versionMemory.getLimitedSlot(identitySecret, key), record -> {});
+    DirectoryClient(ClientContext context, VersionMemory versionMemory, byte[] identitySecret, ClientLimits limits) {
+        this(context, key -> versionMemory.getLimitedSlot(identitySecret, key), record -> {}, limits);
     }
 
     /**
@@ -39,17 +39,18 @@ public final class DirectoryClient {
             VersionMemory versionMemory,
             byte[] identitySecret,
             Consumer<SignedRecord> recordObserver) {
-        this(context, key -> versionMemory.getSlot(identitySecret, key), recordObserver);
+        this(context, key -> versionMemory.getSlot(identitySecret, key), recordObserver, ClientLimits.DEFAULT);
     }
 
     private DirectoryClient(
             ClientContext context,
             Function<RecordKey, VersionMemory.Slot> slotFactory,
-            Consumer<SignedRecord> recordObserver) {
+            Consumer<SignedRecord> recordObserver,
+            ClientLimits limits) {
         this.recordObserver = recordObserver;
         this.context = context;
         this.slotFactory = slotFactory;
-        operations = new OperationTracker(context);
+        operations = new OperationTracker(context, limits);
         guard = new OperationGuard(context);
         lookups = new SharedLookups(context, this::startGuardedLookup);
     }

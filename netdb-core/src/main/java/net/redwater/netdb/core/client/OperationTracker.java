@@ -6,20 +6,24 @@ import net.redwater.netdb.core.runtime.Cancellable;
 
 /** Bounds the number of one identity's calls in progress, and closes its tunnels after the last of them. */
 public final class OperationTracker {
-    private static final int MAX_CALL_COUNT = 4096;
-
     private final ClientContext context;
+    private final int maxCallCount;
     private int callCount;
     private boolean closed;
 
     public OperationTracker(ClientContext context) {
+        this(context, ClientLimits.DEFAULT);
+    }
+
+    OperationTracker(ClientContext context, ClientLimits limits) {
         this.context = context;
+        maxCallCount = limits.getMaxIdentityCallCount();
     }
 
     /** Runs {@code starter} now with the callback to use, unless the identity is closed or has too many calls. */
     public Cancellable startCall(
             Consumer<OperationResult> callback, Function<Consumer<OperationResult>, Cancellable> starter) {
-        if (closed || callCount >= MAX_CALL_COUNT) {
+        if (closed || callCount >= maxCallCount) {
             OperationResult failure =
                     closed ? new OperationResult.Unavailable("the identity is closed") : OperationResult.Busy.DEFAULT;
             return context.schedule(0, () -> callback.accept(failure));

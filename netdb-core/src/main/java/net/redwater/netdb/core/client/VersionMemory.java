@@ -67,7 +67,7 @@ public final class VersionMemory {
     private final long loadMillis;
 
     public VersionMemory(Environment environment, NetworkParameters parameters) {
-        this(environment, parameters, VersionTable.MAX_ENTRY_COUNT);
+        this(environment, parameters, ClientLimits.DEFAULT.maxVersionCount());
     }
 
     VersionMemory(Environment environment, NetworkParameters parameters, int maxEntryCount) {

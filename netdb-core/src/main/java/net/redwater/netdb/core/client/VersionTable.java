@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * time, which adds up across restarts.
  */
 final class VersionTable {
-    static final int MAX_ENTRY_COUNT = 360_000;
-
     /** An identity has at most this many times the free capacity, so it always leaves some to the others. */
     private static final int MAX_FREE_CAPACITY_RATIO = 2;
 

@@ -5,6 +5,7 @@ import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.tunnel.TunnelManager;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /**
@@ -15,6 +16,7 @@ import net.redwater.netdb.core.wire.Endpoint;
  * @param bandwidthBytesPerSecond the limit on everything the router sends, IP and UDP headers included
  * @param maxRecordCount how many records the router holds as a floodfill before it refuses new keys (R9)
  * @param heapBytes the heap that the router may use, which limits the bytes of those records
+ * @param firstHopCount how many sticky first hops it has
  * @param membershipCache shared by all routers of one process
  */
 public record NodeOptions(
@@ -25,13 +27,14 @@ public record NodeOptions(
         long bandwidthBytesPerSecond,
         int maxRecordCount,
         long heapBytes,
+        int firstHopCount,
         MembershipCache membershipCache) {
     public static final long UNLIMITED_BANDWIDTH = LoadControl.UNLIMITED_BANDWIDTH;
 
     /** New keys cost proof of work above half of this. With 1.5 million services, the fullest of 2,500 floodfills holds up to 37,000. */
     public static final int DEFAULT_MAX_RECORD_COUNT = 80_000;
 
-    /** Creates the options of a router that has the launcher's heap. */
+    /** Creates the options of a router that has the launcher's heap and the default first hops. */
     public NodeOptions(
             Endpoint endpoint,
             boolean endpointFixed,
@@ -48,6 +51,7 @@ public record NodeOptions(
                 bandwidthBytesPerSecond,
                 maxRecordCount,
                 StoreLimits.DEFAULT_HEAP_BYTES,
+                TunnelManager.MIN_FIRST_HOP_COUNT,
                 membershipCache);
     }
 
@@ -71,6 +75,7 @@ public record NodeOptions(
                 bandwidthBytesPerSecond,
                 maxRecordCount,
                 newHeapBytes,
+                firstHopCount,
                 membershipCache);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import net.redwater.netdb.core.client.ClientFactory;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.directory.RelayRecord;
@@ -138,7 +139,13 @@ public final class RouterNode {
                 loadControl,
                 StoreLimits.ofHeap(options.maxRecordCount(), options.heapBytes()));
         Environment clientEnvironment = environment.withRandomStream("client");
-        clientFactory = new ClientFactory(clientEnvironment, network, identity, membership, loadControl);
+        clientFactory = new ClientFactory(
+                clientEnvironment,
+                network,
+                identity,
+                membership,
+                loadControl,
+                ClientLimits.derive(options.firstHopCount(), options.heapBytes()));
         publisherFactory = new PublisherFactory(clientEnvironment, network.parameters(), identity, clientFactory);
         ownRecord = new OwnRecord(
                 publisherFactory.createDirectPublisher(identity, directChannel, interceptors::interceptOwnPublish),
@@ -161,7 +168,13 @@ public final class RouterNode {
                 ownRecord,
                 () -> computeRoutingKey(routerKey));
         tunnelManager = new TunnelManager(
-                environment.withRandomStream("tunnel"), parameters, identity, presence, exchange, membership);
+                environment.withRandomStream("tunnel"),
+                parameters,
+                identity,
+                presence,
+                exchange,
+                membership,
+                options.firstHopCount());
         networkIdExchange =
                 new NetworkIdExchange(environment, identity.encryptionKeyPair().getPublicKey(), parameters.networkId());
         malformedDatagramCounter = environment

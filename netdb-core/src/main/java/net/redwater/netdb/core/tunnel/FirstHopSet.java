@@ -18,13 +18,12 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relays that see this router's address. Each new one is another chance for an attacker, so two are sticky and
- * persisted. While one of them is down, a standby takes its traffic; that makes failover fast and lets replacement wait
+ * The relays that see this router's address. Each new one is another chance for an attacker, so a few are sticky and
+ * persisted, two by default. While one of them is down, a standby takes its traffic; that makes failover fast and lets replacement wait
  * for conclusive evidence. All evidence comes from builds and probes, none from lookups (R12).
  */
 final class FirstHopSet {
-    private static final int STICKY_COUNT = 2;
-    static final int MAX_HOP_COUNT = 6;
+    static final int MAX_STANDBY_COUNT = 4;
 
     /** Bounds how fast standbys are drawn until membership notices an isolation, which stops their eviction. */
     private static final long MIN_STANDBY_DOWNTIME_MILLIS = 5_000;
@@ -36,16 +35,18 @@ final class FirstHopSet {
     private final Environment environment;
     private final RelaySelector selector;
     private final MembershipView membership;
+    private final int stickyCount;
     private final Counter replacementCounter;
 
     /** In order of preference: the sticky hops, then the standbys. */
-    private final List<FirstHop> hops = new ArrayList<>(STICKY_COUNT);
+    private final List<FirstHop> hops = new ArrayList<>(TunnelManager.MIN_FIRST_HOP_COUNT);
 
     private List<FirstHop> persistedHops = List.of();
     private long lastConnectivityMillis = FirstHop.NEVER;
     private long lastBuildMillis = FirstHop.NEVER;
 
-    FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership) {
+    FirstHopSet(Environment environment, RelaySelector selector, MembershipView membership, int stickyCount) {
+        this.stickyCount = stickyCount;
         this.environment = environment;
         this.selector = selector;
         this.membership = membership;
@@ -63,6 +64,10 @@ final class FirstHopSet {
         });
     }
 
+    int countStickyHops() {
+        return Math.min(stickyCount, hops.size());
+    }
+
     int countWorkingStickyHops() {
         return (int) getStickyHops().stream().filter(hop -> !hop.isDown()).count();
     }
@@ -73,11 +78,11 @@ final class FirstHopSet {
     }
 
     private List<FirstHop> getStickyHops() {
-        return List.copyOf(hops.subList(0, Math.min(STICKY_COUNT, hops.size())));
+        return List.copyOf(hops.subList(0, countStickyHops()));
     }
 
     /**
-     * Returns the first hop for a build, or null if no relay is known: of the first two that work, the one that occurs
+     * Returns the first hop for a build, or null if no relay is known: of the active hops, the one that occurs
      * least in {@code usedHops}. If none works, it rotates among those that acknowledge builds, or else all. A new
      * standby is none of {@code suspectRelays} if the sample allows.
      */
@@ -144,9 +149,9 @@ final class FirstHopSet {
         }
     }
 
-    /** Returns the hops that new tunnels use: the first two that are not down. */
+    /** Returns the hops that new tunnels use: as many as are sticky, of those that are not down. */
     List<FirstHop> getActiveHops() {
-        return hops.stream().filter(hop -> !hop.isDown()).limit(STICKY_COUNT).toList();
+        return hops.stream().filter(hop -> !hop.isDown()).limit(stickyCount).toList();
     }
 
     /** Returns the hops that have just acknowledged a build, and so are on this router's side of a partition. */
@@ -161,15 +166,23 @@ final class FirstHopSet {
         hops.removeIf(hop -> selector.hasSampleGrownSince(hop.getSampleSize()));
         // A hop from a sample that is too small for a path could never fail, and would displace the hops that are down.
         boolean drawn = selector.hasEnoughRelays();
-        while (drawn && getActiveHops().size() < STICKY_COUNT) {
+        while (drawn && needsHop()) {
             drawn = drawHop(suspectRelays);
         }
         persistStickyHops();
     }
 
+    /** Hops beyond the minimum take at most half of the sampled relays that are no floodfills, because paths need the others. */
+    private boolean needsHop() {
+        int activeCount = getActiveHops().size();
+        return activeCount < TunnelManager.MIN_FIRST_HOP_COUNT
+                || (activeCount < stickyCount
+                        && activeCount < selector.getPlainRelays(List.of()).size() / 2);
+    }
+
     private boolean drawHop(Set<Contact> suspectRelays) {
         Contact contact = selector.selectFirstHop(getContacts(), suspectRelays);
-        if (contact == null || (hops.size() == MAX_HOP_COUNT && !evictStandby())) {
+        if (contact == null || (hops.size() == stickyCount + MAX_STANDBY_COUNT && !evictStandby())) {
             return false;
         }
         hops.add(new FirstHop(contact, selector.getSampleSize()));
@@ -180,7 +193,7 @@ final class FirstHopSet {
         if (membership.isIsolated()) {
             return false;
         }
-        for (int index = STICKY_COUNT; index < hops.size(); index++) {
+        for (int index = stickyCount; index < hops.size(); index++) {
             if (hops.get(index).getDowntimeMillis(getNowMillis()) >= MIN_STANDBY_DOWNTIME_MILLIS) {
                 hops.remove(index);
                 return true;
@@ -202,11 +215,11 @@ final class FirstHopSet {
     }
 
     /** Returns no hops for a corrupt value, so that the router draws new ones and still starts. */
-    private static List<FirstHop> decodeHops(byte[] value) {
+    private List<FirstHop> decodeHops(byte[] value) {
         ByteReader reader = new ByteReader(value);
         List<FirstHop> decodedHops = new ArrayList<>();
         try {
-            while (reader.getRemaining() > 0 && decodedHops.size() < STICKY_COUNT) {
+            while (reader.getRemaining() > 0 && decodedHops.size() < stickyCount) {
                 decodedHops.add(FirstHop.read(reader));
             }
         } catch (MalformedMessageException exception) {

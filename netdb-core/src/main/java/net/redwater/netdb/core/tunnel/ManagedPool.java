@@ -297,7 +297,7 @@ final class ManagedPool implements TunnelPool {
     private void maintainTunnels() {
         // One at a time, because a tunnel's use depends on those that remain.
         OriginTunnel surplus;
-        while ((surplus = ranking.findSurplusTunnel(kind.getMaxTunnelCount())) != null) {
+        while ((surplus = ranking.findSurplusTunnel(getMaxCount())) != null) {
             retireTunnel(surplus);
         }
         ranking.avoidSlowestTunnel();
@@ -315,10 +315,15 @@ final class ManagedPool implements TunnelPool {
         maintenanceTimer.setDeadline(deadlineMillis);
     }
 
+    /** A client has a tunnel on each sticky hop, so that it can use the bandwidth of all. */
+    private int getMaxCount() {
+        return Math.max(
+                kind.getMaxTunnelCount(),
+                kind == PoolKind.CLIENT ? context.firstHops().countStickyHops() : 0);
+    }
+
     private int getTargetCount() {
-        return ranking.getWorkingPaths().size() >= kind.getTunnelCount()
-                ? kind.getMaxTunnelCount()
-                : kind.getTunnelCount();
+        return ranking.getWorkingPaths().size() >= kind.getTunnelCount() ? getMaxCount() : kind.getTunnelCount();
     }
 
     private void retireTunnel(OriginTunnel tunnel) {

@@ -16,6 +16,12 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /** One router's entry to onion tunnels: it creates the pools of local identities, and relays for other routers. */
 public final class TunnelManager {
+    /** The default. One tunnel cannot ask its own first hop (R11), so there must be another. */
+    public static final int MIN_FIRST_HOP_COUNT = 2;
+
+    /** Half of a usual sample of relays. */
+    public static final int MAX_FIRST_HOP_COUNT = 16;
+
     private final OriginContext context;
     private final FloodfillSurvey survey;
     private final RelayService relayService;
@@ -26,11 +32,12 @@ public final class TunnelManager {
             RouterIdentity identity,
             RelaySource relaySource,
             Exchange exchange,
-            MembershipView membership) {
+            MembershipView membership,
+            int firstHopCount) {
         LoadControl loadControl = exchange.getLoadControl();
         LinkTable links = new LinkTable(environment, loadControl);
         RelaySelector selector = new RelaySelector(environment.random(), parameters, relaySource, membership);
-        FirstHopSet firstHops = new FirstHopSet(environment, selector, membership);
+        FirstHopSet firstHops = new FirstHopSet(environment, selector, membership, firstHopCount);
         survey = new FloodfillSurvey(environment, identity.key(), membership, exchange.getDirectChannel(), loadControl);
         context = new OriginContext(
                 environment,

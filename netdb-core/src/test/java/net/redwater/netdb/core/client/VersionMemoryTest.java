@@ -234,7 +234,8 @@ class VersionMemoryTest {
 
     @Test
     void oneIdentityRemembersEveryRecordOfTheLargestNetworkAndLeavesCapacityToOthers() {
-        VersionTable table = new VersionTable(host.getEnvironment(), DAY_MILLIS, VersionTable.MAX_ENTRY_COUNT);
+        VersionTable table =
+                new VersionTable(host.getEnvironment(), DAY_MILLIS, ClientLimits.DEFAULT.maxVersionCount());
         VersionMemory.Index identity = new VersionMemory.Index(1, 1);
         int entryCount = 0;
         while (table.hasCapacity(new VersionMemory.Index(0, entryCount), identity)) {

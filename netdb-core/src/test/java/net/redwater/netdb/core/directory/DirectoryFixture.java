@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.ClientFactory;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Exchange;
@@ -188,17 +189,23 @@ final class DirectoryFixture {
             host.setReceiver(
                     (source, datagram) -> exchange.handleDatagram(source, DatagramType.of(datagram), datagram));
             channel = exchange.getDirectChannel();
-            factory = new ClientFactory(host.getEnvironment(), definition, identity, this, new Admission() {
-                @Override
-                public boolean mayStart(Priority priority) {
-                    return hasSlack || priority != Priority.OPTIONAL;
-                }
+            factory = new ClientFactory(
+                    host.getEnvironment(),
+                    definition,
+                    identity,
+                    this,
+                    new Admission() {
+                        @Override
+                        public boolean mayStart(Priority priority) {
+                            return hasSlack || priority != Priority.OPTIONAL;
+                        }
 
-                @Override
-                public double getPressure() {
-                    return pressure;
-                }
-            });
+                        @Override
+                        public double getPressure() {
+                            return pressure;
+                        }
+                    },
+                    ClientLimits.DEFAULT);
             publisherFactory = new PublisherFactory(host.getEnvironment(), definition.parameters(), identity, factory);
             server = new FloodfillServer(
                     host.getEnvironment(), definition, identity, this, channel, exchange.getLoadControl(), storeLimits);

@@ -40,6 +40,34 @@ class FirstHopTest {
     }
 
     @Test
+    void furtherFirstHopsEachCarryATunnelAndAreSticky() {
+        fixture.firstHopCount = 12;
+        Set<RecordKey> keys = restartAndAwaitFirstHopKeys();
+
+        assertThat(keys).hasSize(12).containsAll(initialKeys);
+        assertThat(restartAndAwaitFirstHopKeys()).isEqualTo(keys);
+        fixture.firstHopCount = 2;
+        assertThat(restartAndAwaitFirstHopKeys()).isEqualTo(initialKeys);
+    }
+
+    @Test
+    void furtherFirstHopsLeaveHalfOfTheSampleToOtherPositions() {
+        fixture.relaySample.removeIf(relay -> initialKeys.contains(relay.routerKey()));
+        fixture.relaySample.subList(18, fixture.relaySample.size()).clear();
+        fixture.firstHopCount = 16;
+
+        assertThat(restartAndAwaitFirstHopKeys()).hasSize(9);
+    }
+
+    private Set<RecordKey> restartAndAwaitFirstHopKeys() {
+        fixture.origin.host.crashProcess();
+        fixture.origin.start();
+        TunnelPool newPool = fixture.createClientPool();
+        fixture.scheduler.advanceTime(10_000);
+        return TunnelTestNetwork.getFirstHopKeys(newPool);
+    }
+
+    @Test
     void corruptStoredFirstHopsAreDrawnAgain() {
         byte[] key = "first_hops".getBytes(StandardCharsets.US_ASCII);
         fixture.origin.host.getStorage().put(Storage.Table.ROUTER_STATE, key, new byte[70], Storage.WriteCallback.NONE);
@@ -81,7 +109,7 @@ class FirstHopTest {
         Environment environment = fixture.network.addHost().getEnvironment();
         RelaySelector selector = new RelaySelector(
                 environment.random(), TunnelTestNetwork.PARAMETERS, () -> fixture.relaySample, fixture);
-        FirstHopSet firstHops = new FirstHopSet(environment, selector, fixture);
+        FirstHopSet firstHops = new FirstHopSet(environment, selector, fixture, TunnelManager.MIN_FIRST_HOP_COUNT);
 
         assertThat(firstHops.selectHop(List.of(), Set.of())).isNull();
         assertThat(firstHops.getActiveHops()).isEmpty();
@@ -155,7 +183,7 @@ class FirstHopTest {
                         .filter(datagram -> datagram.source().equals(originEndpoint))
                         .map(Datagram::destination)
                         .distinct())
-                .hasSizeLessThanOrEqualTo(FirstHopSet.MAX_HOP_COUNT);
+                .hasSizeLessThanOrEqualTo(TunnelManager.MIN_FIRST_HOP_COUNT + FirstHopSet.MAX_STANDBY_COUNT);
     }
 
     @Test

@@ -158,7 +158,7 @@ class FloodfillFallbackTest {
                 .map(Datagram::destination)
                 .filter(endpoint -> !fixture.table.hasEndpoint(endpoint))
                 .collect(Collectors.toSet());
-        assertThat(triedHops).hasSize(FirstHopSet.MAX_HOP_COUNT);
+        assertThat(triedHops).hasSize(TunnelManager.MIN_FIRST_HOP_COUNT + FirstHopSet.MAX_STANDBY_COUNT);
 
         plainRelays.stream()
                 .filter(relay -> !triedHops.contains(relay.contact.endpoint()))

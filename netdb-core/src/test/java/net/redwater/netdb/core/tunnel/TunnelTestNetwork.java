@@ -49,6 +49,8 @@ final class TunnelTestNetwork implements ReadyMembership {
     /** The limit of the routers that start from now on. */
     long bandwidthBytesPerSecond = LoadControl.UNLIMITED_BANDWIDTH;
 
+    int firstHopCount = TunnelManager.MIN_FIRST_HOP_COUNT;
+
     FloodfillTable table = FloodfillTable.EMPTY;
     private final List<Runnable> membershipListeners = new ArrayList<>();
 
@@ -88,7 +90,13 @@ final class TunnelTestNetwork implements ReadyMembership {
             });
             exchange.registerHandler(RequestType.RELAY_PING, request -> request.reply(new byte[0], null));
             manager = new TunnelManager(
-                    environment, PARAMETERS, identity, () -> relaySample, exchange, TunnelTestNetwork.this);
+                    environment,
+                    PARAMETERS,
+                    identity,
+                    () -> relaySample,
+                    exchange,
+                    TunnelTestNetwork.this,
+                    firstHopCount);
             manager.start();
             host.setReceiver((source, datagram) -> {
                 try {

@@ -3,12 +3,15 @@ package net.redwater.netdb.router.config;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import net.redwater.netdb.core.client.ClientLimits;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
 import net.redwater.netdb.core.routing.DestinationPolicy;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.tunnel.TunnelManager;
 import net.redwater.netdb.core.wire.AddressScope;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.runtime.HostAddresses;
@@ -22,6 +25,7 @@ import net.redwater.netdb.router.runtime.HostAddresses;
  * @param apiListen the address of the HTTP API, which only the {@code netdb} command starts
  * @param bandwidthKbytesPerSecond the limit on all that the router sends, in units of 1,000 bytes
  * @param maxRecordCount how many records the router holds as a floodfill
+ * @param firstHopCount how many relays carry this router's tunnels and see its address; more than 2 cost anonymity
  * @param apiHosts the host names other than {@code localhost} under which the HTTP API may be reached
  */
 public record RouterConfig(
@@ -32,6 +36,7 @@ public record RouterConfig(
         FloodfillMode floodfill,
         int bandwidthKbytesPerSecond,
         int maxRecordCount,
+        int firstHopCount,
         List<String> apiHosts) {
     public static final int MIN_BANDWIDTH_KBYTES_PER_SECOND = 16;
     public static final int MIN_RECORD_COUNT = 1;
@@ -41,6 +46,10 @@ public record RouterConfig(
     public RouterConfig {
         requireAtLeast("bandwidthKbytesPerSecond", bandwidthKbytesPerSecond, MIN_BANDWIDTH_KBYTES_PER_SECOND);
         requireAtLeast("maxRecordCount", maxRecordCount, MIN_RECORD_COUNT);
+        if (firstHopCount < TunnelManager.MIN_FIRST_HOP_COUNT || firstHopCount > TunnelManager.MAX_FIRST_HOP_COUNT) {
+            throw new IllegalArgumentException("firstHopCount is " + firstHopCount + ", expected "
+                    + TunnelManager.MIN_FIRST_HOP_COUNT + " to " + TunnelManager.MAX_FIRST_HOP_COUNT);
+        }
         apiHosts = apiHosts.stream().map(RouterConfig::parseHostName).toList();
     }
 
@@ -99,7 +108,14 @@ public record RouterConfig(
                 floodfill,
                 bandwidthKbytesPerSecond * BYTES_PER_KBYTE,
                 maxRecordCount,
+                StoreLimits.DEFAULT_HEAP_BYTES,
+                firstHopCount,
                 membershipCache);
+    }
+
+    /** Returns the limits that follow from {@code firstHopCount} and this JVM's heap. */
+    public ClientLimits getClientLimits() {
+        return ClientLimits.derive(firstHopCount, Runtime.getRuntime().maxMemory());
     }
 
     private static void requireIpVersion(String name, Endpoint endpoint, boolean ipv4) {
@@ -124,7 +140,7 @@ public record RouterConfig(
         private FloodfillMode floodfill = FloodfillMode.AUTO;
         private int bandwidthKbytesPerSecond = 2048;
         private int maxRecordCount = NodeOptions.DEFAULT_MAX_RECORD_COUNT;
-
+        private int firstHopCount = TunnelManager.MIN_FIRST_HOP_COUNT;
         private List<String> apiHosts = List.of();
 
         private Builder() {}
@@ -164,6 +180,11 @@ public record RouterConfig(
             return this;
         }
 
+        public Builder firstHopCount(int count) {
+            firstHopCount = count;
+            return this;
+        }
+
         public Builder apiHosts(List<String> hostNames) {
             apiHosts = hostNames;
             return this;
@@ -178,6 +199,7 @@ public record RouterConfig(
                     floodfill,
                     bandwidthKbytesPerSecond,
                     maxRecordCount,
+                    firstHopCount,
                     apiHosts);
         }
     }

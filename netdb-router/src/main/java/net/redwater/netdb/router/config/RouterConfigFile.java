@@ -3,6 +3,7 @@ package net.redwater.netdb.router.config;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.tunnel.TunnelManager;
 import net.redwater.netdb.router.toml.TomlSection;
 
 /** Reads and writes {@code router.toml}. */
@@ -25,6 +26,9 @@ final class RouterConfigFile {
         root.find("max_record_count")
                 .map(value -> value.asInt(RouterConfig.MIN_RECORD_COUNT, Integer.MAX_VALUE))
                 .ifPresent(builder::maxRecordCount);
+        root.find("first_hop_count")
+                .map(value -> value.asInt(TunnelManager.MIN_FIRST_HOP_COUNT, TunnelManager.MAX_FIRST_HOP_COUNT))
+                .ifPresent(builder::firstHopCount);
         root.find("udp_listen").ifPresent(value -> builder.udpListen(value.parse(EndpointText::parse)));
         root.find("udp_advertise")
                 .ifPresent(value -> builder.udpAdvertise(value.parse(EndpointText::parseDestination)));
@@ -55,6 +59,10 @@ final class RouterConfigFile {
                 # How many records to hold as a floodfill. The heap limits their bytes too.
                 max_record_count = %s
 
+                # How many relays carry this router's tunnels and see its address, 2 to 16. Each carries about 1,000
+                # lookups a second. Raise it only on a gateway: each is another chance for an attacker to trace you.
+                %s
+
                 # The UDP socket. 0.0.0.0 and [::] both mean every address of the network's IP version.
                 udp_listen = "%s"
 
@@ -73,6 +81,9 @@ final class RouterConfigFile {
                         formatEnum(config.floodfill()),
                         config.bandwidthKbytesPerSecond(),
                         config.maxRecordCount(),
+                        // Earlier releases refuse the key.
+                        (config.firstHopCount() == TunnelManager.MIN_FIRST_HOP_COUNT ? "# " : "") + "first_hop_count = "
+                                + config.firstHopCount(),
                         config.udpListen(),
                         config.udpAdvertise()
                                 .map(endpoint -> "udp_advertise = \"" + endpoint + "\"")

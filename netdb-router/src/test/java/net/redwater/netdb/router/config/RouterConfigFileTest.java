@@ -34,6 +34,7 @@ class RouterConfigFileTest {
                 FloodfillMode.OFF,
                 64,
                 5,
+                12,
                 List.of("netdb", "router.example"));
 
         assertThat(parseConfig(RouterConfigFile.formatConfig(config))).isEqualTo(config);
@@ -47,6 +48,7 @@ class RouterConfigFileTest {
             udp_listen = "::1:7650"         | udp_listen: expected an IP address and port
             udp_listen = "1.2.3.4:65536"    | udp_listen: port is 65536
             udp_advertise = "0.0.0.0:7650"  | udp_advertise: expected the address of one host
+            first_hop_count = 17            | first_hop_count: expected an integer from 2 to 16
             bandwidth_kbytes_per_second = 0 | bandwidth_kbytes_per_second: expected 16 to
             """)
     void refusesBadSettingWithNameAndLine(String line, String expectedMessage) {

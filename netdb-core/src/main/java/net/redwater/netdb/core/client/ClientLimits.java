@@ -1,0 +1,32 @@
+package net.redwater.netdb.core.client;
+
+import net.redwater.netdb.core.tunnel.TunnelManager;
+
+/**
+ * How much a router's client identities may use. One setting and the heap determine all of it; see journal/gateway.md.
+ *
+ * @param maxCallCount the calls in progress of the whole router
+ * @param maxVersionCount the pairs of identity and key whose version the router remembers (R2)
+ */
+public record ClientLimits(int maxCallCount, int maxVersionCount) {
+    /** About what a first hop with the default bandwidth carries within the deadline of a call. */
+    private static final int CALLS_PER_FIRST_HOP = 8192;
+
+    /** The limits with the default setting and a small heap. No router has lower ones. */
+    public static final ClientLimits DEFAULT =
+            new ClientLimits(TunnelManager.MIN_FIRST_HOP_COUNT * CALLS_PER_FIRST_HOP, 360_000);
+
+    /** A call in flight takes about a quarter of this. */
+    private static final int HEAP_BYTES_PER_CALL = 16 * 1024;
+
+    /** Returns the limits of a router whose heap may grow to {@code maxHeapBytes}. */
+    public static ClientLimits derive(int firstHopCount, long maxHeapBytes) {
+        long callCount = Math.min((long) firstHopCount * CALLS_PER_FIRST_HOP, maxHeapBytes / HEAP_BYTES_PER_CALL);
+        return new ClientLimits((int) Math.max(DEFAULT.maxCallCount, callCount), DEFAULT.maxVersionCount);
+    }
+
+    /** Returns the calls in progress of one identity, which leaves most of the router's to the others. */
+    public int getMaxIdentityCallCount() {
+        return maxCallCount / 4;
+    }
+}
