@@ -97,3 +97,7 @@ For 2 s none of its write tables had that member, which acknowledged stores thro
 - A request holds 100 positions. Shorter ones would save half of the counts, but colliding prefixes could block a removal.
 - The simulator's profile is now flat. A membership query costs about 100 µs of one core, so `loss-10000.toml` needs hours of processor time. **It was not run.**
 - The stalled removals on saturated real machines were not reproduced. At 4 queries a second, the former probes and counts of 250 members took over 250 s, and the present ones take about 140 s (calculated).
+
+## A quarter of 10,000, on real machines
+
+**Question.** Do 7,500 floodfills remove 2,500 crashed ones, and no other, within the budget and near the calculated 7.5 minutes? One machine needs hours for `loss-10000.toml`. Its 165,000 queries a second need about 40 machines of 4 cores.

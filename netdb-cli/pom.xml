@@ -114,6 +114,12 @@
           <!-- Each test class starts its own network, so they run in parallel where there are enough cores. -->
           <forkCount>0.125C</forkCount>
           <includeJUnit5Engines>junit-jupiter</includeJUnit5Engines>
+          <excludes>
+            <!-- Failsafe's default. -->
+            <exclude>**/*$*</exclude>
+            <!-- It waits for 5 minutes. Its suite in .ci/suites selects it with -Dit.test, which overrides this list. -->
+            <exclude>**/NetworkDocumentIT.java</exclude>
+          </excludes>
           <systemPropertyVariables>
             <netdb.launcher>${project.basedir}/../packaging/bin/netdb</netdb.launcher>
           </systemPropertyVariables>

@@ -13,8 +13,11 @@ import net.redwater.netdb.testbed.plan.PlannedRouter;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A smaller scenarios/removal-collapse.toml: a tenth of the routers crash, and the load rises while they are removed (O4). */
+@Execution(ExecutionMode.CONCURRENT)
 class RemovalStormTest {
     private static final int FLOODFILL_COUNT = 320;
 
