@@ -3,7 +3,9 @@ package net.redwater.netdb.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +87,50 @@ class VotingAgeTest {
         cluster.getRouters(0, 11).forEach(MembershipRouter::crash);
 
         cluster.waitForAgreement(25, 120_000);
+    }
+
+    @Test
+    void oneSampleProvesARemovalInTwoSimilarSetsOfVoters() {
+        MembershipCluster cluster = startDuringAPromotion();
+        AtomicInteger requestCount = new AtomicInteger();
+        cluster.getRunningRouters()
+                .forEach(router -> router.observeRequests(
+                        request -> requestCount.incrementAndGet(), MembershipMessage.CHECK_REMOVAL));
+
+        cluster.getRouter(0).crash();
+
+        cluster.waitForAgreement(125, 120_000);
+        assertThat(requestCount.get() / 125)
+                .as("queries per floodfill, of which a count among 120 needs about 45")
+                .isLessThan(75);
+    }
+
+    /** The 83 that agree are over two thirds of the 120 founders, but not of all 126 members. */
+    @Test
+    void jointSampleCompletesNoRemovalThatTheLargerSetRefuses() {
+        MembershipCluster cluster = startDuringAPromotion();
+        cluster.getRouters(84, 126)
+                .forEach(router -> router.overrideHandler(
+                        request -> request.reply(new byte[1], null), MembershipMessage.CHECK_REMOVAL));
+
+        cluster.getRouter(0).crash();
+
+        cluster.advanceTime(120_000);
+        assertThat(cluster.getRouters(1, 84))
+                .allSatisfy(router -> assertThat(router.getFloodfills()).hasSize(126));
+    }
+
+    /** Returns 120 founders and 6 later members, which vote in one of two sets. */
+    private static MembershipCluster startDuringAPromotion() {
+        MembershipCluster cluster = MembershipCluster.start(120, 0);
+        admitNewcomers(cluster, 6);
+        cluster.advanceTime(20_000);
+        List<MembershipRouter> members = cluster.getRunningRouters();
+        members.forEach(MembershipRouter::crash);
+        cluster.advanceTime(PROMOTION_MILLIS);
+        members.forEach(MembershipRouter::restart);
+        cluster.advanceTime(60_000);
+        return cluster;
     }
 
     private static List<MembershipRouter> admitNewcomers(MembershipCluster cluster, int count) {

@@ -261,9 +261,10 @@ public final class QuorumProbe {
     public void sendProbes() {
         FloodfillTable table = voterTables.remove();
         quorumSize = SampleProof.findQuorumSize(table.size(), isQuorum);
-        List<Floodfill> members = table.getFloodfills().stream()
-                .filter(member -> !isSilent.test(member.getPosition()))
-                .toList();
+        List<Floodfill> members = findAnsweringMembers(table);
+        if (effort == Effort.BOUNDED) {
+            includeLargerVoterTables(members.size());
+        }
         int boundedSampleSize = Math.min(
                 members.size(), BOUNDED_SAMPLE_FACTOR * SampleProof.findMinSampleSize(members.size(), quorumSize));
         maxSampleSize = effort == Effort.BOUNDED ? boundedSampleSize : members.size();
@@ -275,6 +276,33 @@ public final class QuorumProbe {
         limitSample(maxSampleSize);
         updateThresholds();
         advanceCount();
+    }
+
+    private List<Floodfill> findAnsweringMembers(FloodfillTable table) {
+        return table.getFloodfills().stream()
+                .filter(member -> !isSilent.test(member.getPosition()))
+                .toList();
+    }
+
+    /**
+     * Each set of voters contains the earlier ones, so a population that reaches the quorum of a later set proves it too. That can fail
+     * where separate counts succeed, which only a {@link Effort#BOUNDED} count may.
+     */
+    private void includeLargerVoterTables(int populationSize) {
+        while (!voterTables.isEmpty()) {
+            FloodfillTable table = voterTables.element();
+            int nextQuorumSize = SampleProof.findQuorumSize(table.size(), isQuorum);
+            int jointQuorumSize = Math.max(quorumSize, nextQuorumSize);
+            int separateSampleSize = SampleProof.findMinSampleSize(populationSize, quorumSize)
+                    + SampleProof.findMinSampleSize(findAnsweringMembers(table).size(), nextQuorumSize);
+            // Nearer to its threshold a sample grows more with each failure, so the joint one must be clearly smaller.
+            if (jointQuorumSize > populationSize
+                    || 3 * SampleProof.findMinSampleSize(populationSize, jointQuorumSize) > 2 * separateSampleSize) {
+                return;
+            }
+            quorumSize = jointQuorumSize;
+            voterTables.remove();
+        }
     }
 
     private void limitSample(int sampleSize) {
