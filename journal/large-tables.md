@@ -95,9 +95,40 @@ For 2 s none of its write tables had that member, which acknowledged stores thro
 
 - Floodfills idle for 25 s after the discovery, until the last member has been silent for 30 s. Verifying the second half of the reports in the order of positions would hide that.
 - A request holds 100 positions. Shorter ones would save half of the counts, but colliding prefixes could block a removal.
-- The simulator's profile is now flat. A membership query costs about 100 µs of one core, so `loss-10000.toml` needs hours of processor time. **It was not run.**
+- The simulator's profile is now flat. A membership query costs about 100 µs of one core, so `loss-10000.toml` needs hours of processor time, and ran [on real machines](#a-quarter-of-10000-on-real-machines) instead.
 - The stalled removals on saturated real machines were not reproduced. At 4 queries a second, the former probes and counts of 250 members took over 250 s, and the present ones take about 140 s (calculated).
 
 ## A quarter of 10,000, on real machines
 
 **Question.** Do 7,500 floodfills remove 2,500 crashed ones, and no other, within the budget and near the calculated 7.5 minutes? One machine needs hours for `loss-10000.toml`. Its 165,000 queries a second need about 40 machines of 4 cores.
+
+One run of `604155f5` with `--setup 60s`, on machines that were held for 39 core-hours:
+
+| | Result |
+|---|---|
+| Removed | Exactly the 2,500, by each of the 7,500 |
+| After the crash: first; 50%; 90%; 99%; last | 202; 366; 469; 484; 515 s. The calculation gave 450 s. |
+| Queries of one floodfill | 22 a second, the budget: probes of suspects for 180 s, then final probes and counts for 290 s |
+| Median machine | 19% computing, 17% in the kernel, 56% idle |
+| Wrong answers; lapses | None |
+| Failed lookups | 179 of 12,340, all for keys outside the precondition. They went on at the same rate after the removals, since that commit repairs no key. |
+| Failed publishes | 141 of 469, which count the retries for such keys |
+| Violations | 6: three calls that ended up to 534 ms late, and three first publishes of router records in the setup |
+
+The median host's timers were up to 1.2 s late. It runs 85 floodfills per event loop, which all change their tables together; we did not trace that.
+
+## Counts in two sets of voters
+
+**Problem.** After [voters by age](electorate.md), `removal-storm.toml` took 5.1 million served queries instead of 4.1. We suspected the second probe of bug 750, but those probes go to dead members and are not served.
+The counters showed 2.8 million queries for counts, and a trace of three floodfills showed each count twice. For 15 minutes after a first start or a promotion there are two sets of voters, which differed by 5 of 2,490 members.
+
+**Change.** The sets are nested, so a population that reaches the larger set's quorum proves both. A first count does that if its least sample is at most two thirds of the two separate ones. Repeated counts, whose failure blocks a removal, stay separate.
+`VotingAgeTest` fails without the joint sample, and also if that uses the smaller quorum.
+
+| The storm with 2,600 routers and 10 lookups a second, seed 201, one run each | Before | After |
+|---|---|---|
+| Queries for counts | 2.77 million | 1.49 million |
+| All queries: served; sent | 4.63; 6.65 million | 3.32; 5.07 million |
+| Half of the removals complete, in the time of the run | 249 s | 234 s |
+
+Heartbeats that carry the gossip would save 0.6 million queries but no datagram, since the gossip still needs a pull, so that was not built.
