@@ -1,19 +1,18 @@
 package net.redwater.netdb.router.runtime;
 
 import io.netty.channel.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.collection.IntrusiveList;
 import net.redwater.netdb.core.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timers of one loop, used only on its thread.
  *
- * <p>Timers that are due in the same millisecond share a bucket, a doubly linked list behind one Netty timer. On a
- * busy loop the bucket usually exists, so scheduling and cancelling only link and unlink a node, and the thread wakes
- * at most once a millisecond. On an idle loop there is no periodic tick, as a timing wheel would have.
+ * <p>They are behind one Netty timer, which is set to the earliest deadline. So the thread wakes at most once a millisecond, and an idle
+ * loop has no periodic tick.
  */
 final class TimerQueue {
     /** Keeps deadlines representable in nanoseconds. */
@@ -22,10 +21,14 @@ final class TimerQueue {
     private final EventLoop eventLoop;
     private final Consumer<Runnable> taskRunner;
     private final LoopDelayEstimator delayEstimator;
-    private final Map<Long, Bucket> bucketsByDeadline = new HashMap<>();
+    private final TimerWheel<Timer> wheel = new TimerWheel<>(SystemClock.INSTANCE.getMonotonicMillis());
+    private final IntrusiveList<Timer> dueTimers = new IntrusiveList<>();
+    private final Runnable wakeUpTask = this::runTimers;
+    private @Nullable Future<?> wakeUp;
+    private long wakeUpMillis = TimerWheel.NO_DEADLINE;
     private long lagMillis;
 
-    /** {@code taskRunner} runs a task and handles its exceptions, so that one cannot drop the rest of a bucket. */
+    /** {@code taskRunner} runs a task and handles its exceptions, so that one cannot drop the other due timers. */
     TimerQueue(EventLoop eventLoop, Consumer<Runnable> taskRunner, LoopDelayEstimator delayEstimator) {
         this.eventLoop = eventLoop;
         this.taskRunner = taskRunner;
@@ -44,78 +47,62 @@ final class TimerQueue {
         }
         long deadlineMillis =
                 SystemClock.INSTANCE.getMonotonicMillis() + Math.min(Math.max(delayMillis, 0), MAX_DELAY_MILLIS);
-        Bucket bucket = bucketsByDeadline.computeIfAbsent(deadlineMillis, Bucket::new);
-        Timer timer = new Timer(bucket, task);
-        timer.linkBefore(bucket.sentinel);
+        Timer timer = new Timer(deadlineMillis, task);
+        wheel.addEntry(timer);
+        if (deadlineMillis < wakeUpMillis) {
+            scheduleWakeUp(deadlineMillis);
+        }
         return timer;
     }
 
-    private final class Bucket {
-        private final long deadlineMillis;
-        private final Timer sentinel = new Timer(this, () -> {});
-        private final Future<?> wakeUp;
-
-        Bucket(long deadlineMillis) {
-            this.deadlineMillis = deadlineMillis;
-            long delayNanos = deadlineMillis * SystemClock.NANOS_PER_MILLI - SystemClock.INSTANCE.getMonotonicNanos();
-            this.wakeUp = eventLoop.schedule(this::runTimers, delayNanos, TimeUnit.NANOSECONDS);
+    private void runTimers() {
+        // Collected first: a task that reschedules itself without delay must not starve the sockets.
+        long startMillis = SystemClock.INSTANCE.getMonotonicMillis();
+        for (Timer timer = wheel.pollDueEntry(startMillis); timer != null; timer = wheel.pollDueEntry(startMillis)) {
+            dueTimers.addLast(timer);
         }
-
-        private void runTimers() {
-            // Removed first: a task that reschedules itself without delay must not starve the sockets.
-            bucketsByDeadline.remove(deadlineMillis);
-            long nowMillis = SystemClock.INSTANCE.getMonotonicMillis();
-            lagMillis = nowMillis - deadlineMillis;
-            delayEstimator.recordTaskStart(deadlineMillis, nowMillis);
-            while (sentinel.isLinked()) {
-                Timer timer = sentinel.next;
-                timer.unlink();
-                taskRunner.accept(timer.task);
+        wakeUp = null;
+        scheduleWakeUp(wheel.getNextDeadlineMillis());
+        long measuredDeadlineMillis = TimerWheel.NO_DEADLINE;
+        for (Timer timer = dueTimers.pollFirst(); timer != null; timer = dueTimers.pollFirst()) {
+            if (timer.deadlineMillis != measuredDeadlineMillis) {
+                measuredDeadlineMillis = timer.deadlineMillis;
+                long nowMillis = SystemClock.INSTANCE.getMonotonicMillis();
+                lagMillis = nowMillis - timer.deadlineMillis;
+                delayEstimator.recordTaskStart(timer.deadlineMillis, nowMillis);
             }
-        }
-
-        void removeIfEmpty() {
-            if (!sentinel.isLinked() && bucketsByDeadline.remove(deadlineMillis, this)) {
-                wakeUp.cancel(false);
-            }
+            taskRunner.accept(timer.task);
         }
     }
 
-    private static final class Timer implements Cancellable {
-        private final Bucket bucket;
-        private final Runnable task;
-        private Timer previous = this;
-        private Timer next = this;
+    private void scheduleWakeUp(long deadlineMillis) {
+        if (wakeUp != null) {
+            wakeUp.cancel(false);
+            wakeUp = null;
+        }
+        wakeUpMillis = deadlineMillis;
+        if (deadlineMillis != TimerWheel.NO_DEADLINE) {
+            long delayNanos = deadlineMillis * SystemClock.NANOS_PER_MILLI - SystemClock.INSTANCE.getMonotonicNanos();
+            wakeUp = eventLoop.schedule(wakeUpTask, delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
 
-        Timer(Bucket bucket, Runnable task) {
-            this.bucket = bucket;
+    private final class Timer extends TimerWheel.Entry<Timer> implements Cancellable {
+        private final Runnable task;
+
+        Timer(long deadlineMillis, Runnable task) {
+            super(deadlineMillis);
             this.task = task;
         }
 
         @Override
         public void cancel() {
-            if (isLinked()) {
-                unlink();
-                bucket.removeIfEmpty();
+            if (!dueTimers.remove(this) && wheel.removeEntry(this) && deadlineMillis == wakeUpMillis) {
+                long nextDeadlineMillis = wheel.getNextDeadlineMillis();
+                if (nextDeadlineMillis != wakeUpMillis) {
+                    scheduleWakeUp(nextDeadlineMillis);
+                }
             }
-        }
-
-        boolean isLinked() {
-            return next != this;
-        }
-
-        void linkBefore(Timer successor) {
-            previous = successor.previous;
-            next = successor;
-            previous.next = this;
-            successor.previous = this;
-        }
-
-        void unlink() {
-            previous.next = next;
-            next.previous = previous;
-            previous = this;
-            next = this;
         }
     }
 }
