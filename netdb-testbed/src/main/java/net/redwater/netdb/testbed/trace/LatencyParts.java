@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 public final class LatencyParts {
     private static final int PART_COUNT = LatencyPart.ALL.size();
 
-    public static final LatencyParts NONE = new LatencyParts(new int[PART_COUNT]);
+    public static final LatencyParts NONE = new LatencyParts(0, new int[0]);
 
     /** The greatest number of values that {@link #write} emits. */
     static final int MAX_VALUE_COUNT = 1 + PART_COUNT;
 
+    /** The bits of the parts that are not 0. Most paths have about 5. */
+    private final int partMask;
+
+    /** The values of those parts, in their order. */
     private final int[] micros;
 
-    private LatencyParts(int[] micros) {
+    private LatencyParts(int partMask, int[] micros) {
+        this.partMask = partMask;
         this.micros = micros;
     }
 
@@ -29,29 +34,31 @@ public final class LatencyParts {
         if (partMask >>> PART_COUNT != 0) {
             throw new MalformedMessageException("partMask is " + partMask + ", expected " + PART_COUNT + " bits");
         }
-        int[] micros = new int[PART_COUNT];
-        for (int mask = partMask; mask != 0; mask &= mask - 1) {
-            micros[Integer.numberOfTrailingZeros(mask)] = source.getAsInt();
+        int[] micros = new int[Integer.bitCount(partMask)];
+        for (int index = 0; index < micros.length; index++) {
+            micros[index] = source.getAsInt();
+            if (micros[index] == 0) {
+                throw new MalformedMessageException("value " + index + " of partMask " + partMask + " is 0");
+            }
         }
-        return new LatencyParts(micros);
+        return new LatencyParts(partMask, micros);
     }
 
     /** Emits the mask of the parts that are not 0, and then their values. */
     public void write(IntConsumer sink) {
-        int partMask = computePartMask();
         sink.accept(partMask);
-        for (int mask = partMask; mask != 0; mask &= mask - 1) {
-            sink.accept(micros[Integer.numberOfTrailingZeros(mask)]);
+        for (int partMicros : micros) {
+            sink.accept(partMicros);
         }
     }
 
     /** Returns the number of values that {@link #write} emits. */
     int countValues() {
-        return 1 + Integer.bitCount(computePartMask());
+        return 1 + micros.length;
     }
 
     public long getMicros(LatencyPart part) {
-        return micros[part.ordinal()];
+        return (partMask & getBit(part)) == 0 ? 0 : micros[getIndex(part)];
     }
 
     public long getTotalMicros() {
@@ -67,28 +74,38 @@ public final class LatencyParts {
         if (addedMicros == 0) {
             return this;
         }
-        int[] sums = micros.clone();
-        sums[part.ordinal()] =
-                (int) Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, getMicros(part) + addedMicros));
-        return new LatencyParts(sums);
+        int sum = (int) Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, getMicros(part) + addedMicros));
+        int newMask = sum == 0 ? partMask & ~getBit(part) : partMask | getBit(part);
+        int[] sums = new int[Integer.bitCount(newMask)];
+        int partIndex = getIndex(part);
+        for (int index = 0; index < partIndex; index++) {
+            sums[index] = micros[index];
+        }
+        if (sum != 0) {
+            sums[partIndex] = sum;
+        }
+        for (int offset = Integer.bitCount(partMask >>> (part.ordinal() + 1)); offset > 0; offset--) {
+            sums[sums.length - offset] = micros[micros.length - offset];
+        }
+        return new LatencyParts(newMask, sums);
     }
 
-    private int computePartMask() {
-        int partMask = 0;
-        for (int index = 0; index < PART_COUNT; index++) {
-            partMask |= micros[index] == 0 ? 0 : 1 << index;
-        }
-        return partMask;
+    private int getIndex(LatencyPart part) {
+        return Integer.bitCount(partMask & (getBit(part) - 1));
+    }
+
+    private static int getBit(LatencyPart part) {
+        return 1 << part.ordinal();
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof LatencyParts parts && Arrays.equals(micros, parts.micros);
+        return other instanceof LatencyParts parts && partMask == parts.partMask && Arrays.equals(micros, parts.micros);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(micros);
+        return 31 * partMask + Arrays.hashCode(micros);
     }
 
     @Override
