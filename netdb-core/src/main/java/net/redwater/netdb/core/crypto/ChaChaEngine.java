@@ -9,9 +9,9 @@ import java.security.spec.AlgorithmParameterSpec;
 import java.util.function.Function;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
+import javax.crypto.SecretKey;
 import javax.crypto.spec.ChaCha20ParameterSpec;
 import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** One provider's ChaCha20 and ChaCha20-Poly1305, as {@link CryptoSuite} specifies them. It belongs to one thread. */
@@ -80,6 +80,10 @@ final class ChaChaEngine {
         private final int mode;
         private final Function<byte[], AlgorithmParameterSpec> parameterFactory;
         private final byte[] previousKey = new byte[CryptoSuite.KEY_BYTES];
+
+        /** Parameter specifications copy it. */
+        private final ByteBuffer nonceBuffer = ByteBuffer.allocate(NONCE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+
         private long previousNonce;
 
         ReusableCipher(
@@ -99,7 +103,7 @@ final class ChaChaEngine {
         }
 
         Cipher initialize(byte[] key, long nonce) throws GeneralSecurityException {
-            SecretKeySpec keySpec = new SecretKeySpec(key, "ChaCha20");
+            SecretKey keySpec = new BorrowedKey("ChaCha20", key);
             if (nonce == previousNonce && MessageDigest.isEqual(key, previousKey)) {
                 // Providers compare only with the previous initialization. No data is processed under this nonce.
                 cipher.init(mode, keySpec, createParameters(~nonce));
@@ -111,9 +115,8 @@ final class ChaChaEngine {
         }
 
         private AlgorithmParameterSpec createParameters(long nonce) {
-            byte[] bytes = new byte[NONCE_BYTES];
-            ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putLong(NONCE_BYTES - Long.BYTES, nonce);
-            return parameterFactory.apply(bytes);
+            return parameterFactory.apply(
+                    nonceBuffer.putLong(NONCE_BYTES - Long.BYTES, nonce).array());
         }
     }
 }

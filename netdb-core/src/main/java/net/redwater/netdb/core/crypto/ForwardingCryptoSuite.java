@@ -7,23 +7,34 @@ import org.jspecify.annotations.Nullable;
 public abstract class ForwardingCryptoSuite implements CryptoSuite {
     private final CryptoSuite delegate;
 
+    /** A lookup makes some 250 symmetric calls, which skip the suites that would only pass them on. */
+    private final CryptoSuite symmetricDelegate;
+
     protected ForwardingCryptoSuite(CryptoSuite delegate) {
         this.delegate = delegate;
+        symmetricDelegate = delegate instanceof ForwardingCryptoSuite forwarder && forwarder.isPublicKeyOnly()
+                ? forwarder.symmetricDelegate
+                : delegate;
+    }
+
+    /** Returns whether this class overrides no hash, MAC or cipher. */
+    protected boolean isPublicKeyOnly() {
+        return false;
     }
 
     @Override
     public byte[] hash(byte[]... parts) {
-        return delegate.hash(parts);
+        return symmetricDelegate.hash(parts);
     }
 
     @Override
     public final byte[] hashUnmetered(byte[]... parts) {
-        return delegate.hashUnmetered(parts);
+        return symmetricDelegate.hashUnmetered(parts);
     }
 
     @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
-        return delegate.hmac(key, parts);
+        return symmetricDelegate.hmac(key, parts);
     }
 
     @Override
@@ -58,16 +69,16 @@ public abstract class ForwardingCryptoSuite implements CryptoSuite {
 
     @Override
     public byte[] seal(byte[] key, long nonce, byte[] associatedData, byte[] plaintext) {
-        return delegate.seal(key, nonce, associatedData, plaintext);
+        return symmetricDelegate.seal(key, nonce, associatedData, plaintext);
     }
 
     @Override
     public byte @Nullable [] open(byte[] key, long nonce, byte[] associatedData, byte[] ciphertext) {
-        return delegate.open(key, nonce, associatedData, ciphertext);
+        return symmetricDelegate.open(key, nonce, associatedData, ciphertext);
     }
 
     @Override
     public void applyKeystream(byte[] key, long nonce, byte[] data, int offset, int length) {
-        delegate.applyKeystream(key, nonce, data, offset, length);
+        symmetricDelegate.applyKeystream(key, nonce, data, offset, length);
     }
 }

@@ -14,6 +14,11 @@ public final class MeteredCryptoSuite extends ForwardingCryptoSuite {
     }
 
     @Override
+    protected boolean isPublicKeyOnly() {
+        return true;
+    }
+
+    @Override
     public byte[] sign(SigningKeyPair keyPair, byte[] message) {
         meter.accept(PublicKeyOperation.SIGNATURE);
         return super.sign(keyPair, message);

@@ -5,7 +5,6 @@ import java.security.InvalidKeyException;
 import java.security.MessageDigest;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ public final class StandardCryptoSuite implements CryptoSuite {
     @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         try {
-            mac.init(new SecretKeySpec(key, HMAC_ALGORITHM));
+            mac.init(new BorrowedKey(HMAC_ALGORITHM, key));
         } catch (InvalidKeyException exception) {
             throw new IllegalArgumentException("invalid HMAC key of " + key.length + " bytes", exception);
         }

@@ -16,6 +16,11 @@ final class KeyObservingCryptoSuite extends ForwardingCryptoSuite {
     }
 
     @Override
+    protected boolean isPublicKeyOnly() {
+        return true;
+    }
+
+    @Override
     public AgreementKeyPair generateAgreementKeyPair(RandomGenerator random) {
         AgreementKeyPair keyPair = super.generateAgreementKeyPair(random);
         observer.accept(keyPair);
