@@ -1,6 +1,8 @@
 package net.redwater.netdb.core.exchange;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.runtime.Environment;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class SecretCache {
     private static final int ENTRY_LONGS = 1 + CryptoSuite.KEY_BYTES / Long.BYTES;
     private static final int SET_LONGS = WAY_COUNT * ENTRY_LONGS;
     private static final long EMPTY_TAG = 0;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final CryptoSuite crypto;
     private final byte[] salt;
@@ -34,7 +37,7 @@ final class SecretCache {
 
     /** Returns the name of {@code publicKey} in this cache. It is salted, so that no peer can choose a key that collides. */
     long computeTag(byte[] publicKey) {
-        return ByteBuffer.wrap(crypto.hash(salt, publicKey)).getLong() | Long.MIN_VALUE;
+        return (long) LONGS.get(crypto.hash(salt, publicKey), 0) | Long.MIN_VALUE;
     }
 
     byte @Nullable [] findSecret(long tag) {
@@ -42,7 +45,9 @@ final class SecretCache {
         for (int offset = setOffset; offset < setOffset + SET_LONGS; offset += ENTRY_LONGS) {
             if (entries[offset] == tag) {
                 byte[] secret = new byte[CryptoSuite.KEY_BYTES];
-                ByteBuffer.wrap(secret).asLongBuffer().put(entries, offset + 1, ENTRY_LONGS - 1);
+                for (int index = 1; index < ENTRY_LONGS; index++) {
+                    LONGS.set(secret, (index - 1) * Long.BYTES, entries[offset + index]);
+                }
                 replaceEntry(setOffset, offset, tag, secret);
                 return secret;
             }
@@ -66,7 +71,9 @@ final class SecretCache {
     private void replaceEntry(int setOffset, int offset, long tag, byte[] secret) {
         System.arraycopy(entries, setOffset, entries, setOffset + ENTRY_LONGS, offset - setOffset);
         entries[setOffset] = tag;
-        ByteBuffer.wrap(secret).asLongBuffer().get(entries, setOffset + 1, ENTRY_LONGS - 1);
+        for (int index = 1; index < ENTRY_LONGS; index++) {
+            entries[setOffset + index] = (long) LONGS.get(secret, (index - 1) * Long.BYTES);
+        }
     }
 
     /** Splits each set in two, so that no entry is lost and their order is kept. */

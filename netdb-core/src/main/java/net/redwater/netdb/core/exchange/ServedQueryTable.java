@@ -23,6 +23,9 @@ final class ServedQueryTable {
     private final Map<Key, TableEntry> entries = new LinkedHashMap<>();
     private long byteCount;
 
+    /** No entry expires before this time. */
+    private long minExpiryMillis = Long.MIN_VALUE;
+
     /** Peers choose both fields. Being comparable keeps lookups logarithmic even if they make hash codes collide. */
     record Key(Endpoint source, int queryId) implements Comparable<Key> {
         private static final Comparator<Key> ORDER =
@@ -79,11 +82,15 @@ final class ServedQueryTable {
 
     private void evictEntries() {
         long nowMillis = clock.getMonotonicMillis();
+        if (byteCount <= MAX_BYTES && nowMillis < minExpiryMillis) {
+            return;
+        }
         while (!entries.isEmpty()) {
             Map.Entry<Key, TableEntry> first = entries.entrySet().iterator().next();
             Key key = first.getKey();
             TableEntry oldest = first.getValue();
             if (byteCount <= MAX_BYTES && nowMillis < oldest.expiresAtMillis) {
+                minExpiryMillis = oldest.expiresAtMillis;
                 return;
             }
             entries.remove(key);

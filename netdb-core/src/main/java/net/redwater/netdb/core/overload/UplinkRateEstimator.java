@@ -1,7 +1,8 @@
 package net.redwater.netdb.core.overload;
 
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -52,7 +53,10 @@ final class UplinkRateEstimator {
 
     private final double limitBytesPerMilli;
     private final DecayingSum sentBytes;
-    private final Map<Endpoint, Baseline> baselines = new HashMap<>();
+
+    /** Oldest first. */
+    private final Map<Endpoint, Baseline> baselines = new LinkedHashMap<>();
+
     private final Set<Endpoint> windowPeers = new HashSet<>();
     private double decreasedBytesPerMilli;
     private double drainedBytesPerMilli;
@@ -101,7 +105,10 @@ final class UplinkRateEstimator {
     void recordRoundTrip(Endpoint peer, long roundTripMillis, long localDelayMillis, long nowMillis) {
         if (nowMillis - sweptAtMillis >= MIN_BASELINE_AGE_MILLIS) {
             sweptAtMillis = nowMillis;
-            baselines.values().removeIf(baseline -> nowMillis - baseline.createdAtMillis > MAX_BASELINE_AGE_MILLIS);
+            Iterator<Baseline> oldest = baselines.values().iterator();
+            while (oldest.hasNext() && nowMillis - oldest.next().createdAtMillis > MAX_BASELINE_AGE_MILLIS) {
+                oldest.remove();
+            }
         }
         Baseline baseline = baselines.size() < MAX_PEER_COUNT
                 ? baselines.computeIfAbsent(peer, unused -> new Baseline(nowMillis))

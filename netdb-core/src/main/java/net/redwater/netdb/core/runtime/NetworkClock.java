@@ -1,8 +1,7 @@
 package net.redwater.netdb.core.runtime;
 
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import net.redwater.netdb.core.collection.IntrusiveList;
 
 /**
  * The clock and scheduler of the whole core: the host's, with the corrections that peers have confirmed.
@@ -21,7 +20,7 @@ public final class NetworkClock implements Clock, Scheduler {
 
     private final Clock hostClock;
     private final Scheduler hostScheduler;
-    private final Set<Timer> timers = new LinkedHashSet<>();
+    private final IntrusiveList<Timer> timers = new IntrusiveList<>();
     private Runnable stepListener = () -> {};
 
     /** The system time minus the host's monotonic time, at the latest reading. */
@@ -217,7 +216,7 @@ public final class NetworkClock implements Clock, Scheduler {
         }
         if (elapsedMillis > 0) {
             suspendedMillis += elapsedMillis;
-            timers.stream()
+            timers.toList().stream()
                     .sorted(Comparator.comparingLong(timer -> timer.deadlineMillis))
                     .forEach(Timer::reschedule);
         }
@@ -240,7 +239,7 @@ public final class NetworkClock implements Clock, Scheduler {
         return hostScheduler.estimateCallDelayMillis();
     }
 
-    private final class Timer implements Cancellable, Runnable {
+    private final class Timer extends IntrusiveList.Node<Timer> implements Cancellable, Runnable {
         private final long deadlineMillis;
         private final Runnable task;
         private Cancellable hostTimer;
@@ -249,7 +248,7 @@ public final class NetworkClock implements Clock, Scheduler {
             this.task = task;
             deadlineMillis = getMonotonicMillis() + Math.min(delayMillis, Long.MAX_VALUE / 2);
             hostTimer = hostScheduler.schedule(delayMillis, this);
-            timers.add(this);
+            timers.addLast(this);
         }
 
         void reschedule() {

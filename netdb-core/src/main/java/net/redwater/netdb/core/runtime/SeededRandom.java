@@ -50,7 +50,15 @@ public final class SeededRandom implements RandomGenerator {
 
     /** Returns a well-distributed value that depends on all bits of {@code seed} and {@code index}. */
     public static long deriveSeed(long seed, long index) {
-        return new SplittableRandom(new SplittableRandom(seed).nextLong() + index).nextLong();
+        return computeFirstValue(computeFirstValue(seed) + index);
+    }
+
+    /** Equals {@code new SplittableRandom(seed).nextLong()}, which is SplitMix64, without its allocations. */
+    public static long computeFirstValue(long seed) {
+        long value = seed + 0x9e3779b97f4a7c15L;
+        value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+        value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+        return value ^ (value >>> 31);
     }
 
     /**

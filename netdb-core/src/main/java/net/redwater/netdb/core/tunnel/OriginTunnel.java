@@ -38,6 +38,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     private final OriginContext context;
     private final TunnelPath path;
+    private final List<RecordKey> relayKeys;
     private final OriginCipher cipher;
     private final RequestSealer sealer;
     private final ManagedPool pool;
@@ -63,6 +64,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
             ManagedPool pool) {
         this.context = context;
         this.path = path;
+        relayKeys = path.relays().stream().map(Contact::routerKey).toList();
         this.cipher = cipher;
         this.pool = pool;
         sealer = context.exchange().createSealer();
@@ -118,7 +120,7 @@ final class OriginTunnel implements Tunnel, Link.Listener, TunnelMonitor.Listene
 
     @Override
     public List<RecordKey> getRelayKeys() {
-        return path.relays().stream().map(Contact::routerKey).toList();
+        return relayKeys;
     }
 
     @Override

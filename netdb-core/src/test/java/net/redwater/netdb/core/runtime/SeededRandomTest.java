@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,14 @@ class SeededRandomTest {
 
         assertThat(drawValues(environment, "client"))
                 .isEqualTo(drawValues(createEnvironment(SeededRandom.create(1)), "client"));
+    }
+
+    @Test
+    void firstValueEqualsThatOfTheJdkGenerator() {
+        new SplittableRandom(1)
+                .longs(100)
+                .forEach(seed -> assertThat(SeededRandom.computeFirstValue(seed))
+                        .isEqualTo(new SplittableRandom(seed).nextLong()));
     }
 
     @Test

@@ -1,9 +1,9 @@
 package net.redwater.netdb.core.tunnel.link;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import net.redwater.netdb.core.collection.IntrusiveList;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.runtime.Counter;
@@ -28,7 +28,7 @@ public final class LinkTable {
     private final Counter retransmissionCounter;
     private final Counter duplicateCounter;
     private final Map<LinkId, Receiver> receivers = new HashMap<>();
-    private final Set<RetransmissionQueue.Entry> bufferedCells = new LinkedHashSet<>();
+    private final IntrusiveList<RetransmissionQueue.Entry> bufferedCells = new IntrusiveList<>();
 
     /** The state machine that currently owns a link. */
     @FunctionalInterface
@@ -101,9 +101,9 @@ public final class LinkTable {
 
     /** Counts {@code entry} against the router's limit, and evicts the oldest entry if that is exceeded. */
     void addBufferedCell(RetransmissionQueue.Entry entry) {
-        bufferedCells.add(entry);
+        bufferedCells.addLast(entry);
         if (bufferedCells.size() > MAX_BUFFERED_CELLS) {
-            bufferedCells.iterator().next().evict();
+            Objects.requireNonNull(bufferedCells.pollFirst()).evict();
         }
     }
 

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.tunnel.link;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import net.redwater.netdb.core.collection.IntrusiveList;
 import net.redwater.netdb.core.runtime.DeadlineTimer;
 import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Wait;
@@ -26,7 +27,7 @@ final class RetransmissionQueue {
 
     private boolean previousSampleAmbiguous;
 
-    final class Entry {
+    final class Entry extends IntrusiveList.Node<Entry> {
         private final int sequence;
         private final boolean acknowledgmentRequested;
         private final byte[] datagram;
