@@ -22,6 +22,7 @@ import net.redwater.netdb.router.runtime.UdpSocket;
 import net.redwater.netdb.router.storage.CorruptionCheck;
 import net.redwater.netdb.router.storage.ErasableStorage;
 import net.redwater.netdb.router.storage.MirroredRow;
+import net.redwater.netdb.router.storage.PageSize;
 import net.redwater.netdb.router.storage.RollbackDetector;
 import net.redwater.netdb.router.storage.RowChecksums;
 import net.redwater.netdb.router.storage.SplitStorage;
@@ -62,12 +63,14 @@ final class RouterResources implements AutoCloseable {
         try {
             addResource(directory.acquireLock());
             CorruptionCheck.renameIfCorrupt(directory.prepareDatabaseFile(RECORD_FILE));
+            PageSize.convertFile(directory.prepareDatabaseFile(RECORD_FILE));
             recordDatabase = addResource(
                     SqliteDatabase.open(directory.prepareDatabaseFile(RECORD_FILE), MAX_QUEUED_WRITE_BYTES));
             Path stateFile = directory.prepareDatabaseFile("state.db");
             directoryPath = stateFile.resolveSibling(".");
             restoreDetector = addResource(new RestoreDetector(stateFile.resolveSibling("last-stop")));
             RowChecksums.repairRows(stateFile, this::handleLostRow);
+            PageSize.convertFile(stateFile);
             stateDatabase = addResource(SqliteDatabase.open(stateFile, MAX_QUEUED_WRITE_BYTES));
             stateDatabase.purgeDeletedData();
             loop = addResource(new EventLoops(1)).getLoop(0);

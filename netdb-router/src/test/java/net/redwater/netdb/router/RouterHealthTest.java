@@ -92,15 +92,15 @@ class RouterHealthTest {
         }
     }
 
-    /** Offset 0 is the file's header, and 4,096 the table's first page. */
+    /** Offset 0 is the file's header, and 512 the table's first page. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 4096})
+    @ValueSource(ints = {0, 512})
     void startsWithCorruptRecordDatabase(int offset) throws IOException {
         String name = "corrupt" + offset;
         network.startRouter(name).close();
         Path database = directory.resolve(name).resolve("records.db");
         byte[] content = Files.readAllBytes(database);
-        Arrays.fill(content, offset, offset + 4096, (byte) 0x55);
+        Arrays.fill(content, offset, offset + 512, (byte) 0x55);
         Files.write(database, content);
 
         try (Router router = network.startRouter(name)) {

@@ -47,6 +47,9 @@ public final class DiskVerifier {
     private boolean saveScheduled;
     private boolean saving;
 
+    /** Whether a token has changed since the latest write began. */
+    private boolean changed;
+
     /** The callbacks that wait for the next write of the tokens. */
     private final List<Storage.WriteCallback> saveCallbacks = new ArrayList<>();
 
@@ -186,11 +189,12 @@ public final class DiskVerifier {
         // Removal first, so that the floodfills that have been silent for longest are evicted.
         WriteToken previous = tokensByPosition.remove(tokenPosition);
         tokensByPosition.put(tokenPosition, token);
-        if (!token.equals(previous) && !saveScheduled) {
+        changed |= !token.equals(previous);
+        if (changed && !saveScheduled) {
             saveScheduled = true;
             environment.scheduler().schedule(SAVE_DELAY_MILLIS, () -> {
                 saveScheduled = false;
-                if (saveCallbacks.isEmpty()) {
+                if (changed && saveCallbacks.isEmpty()) {
                     requestSave(Storage.WriteCallback.NONE);
                 }
             });
@@ -207,6 +211,7 @@ public final class DiskVerifier {
             return;
         }
         saving = true;
+        changed = false;
         List<Storage.WriteCallback> callbacks = List.copyOf(saveCallbacks);
         saveCallbacks.clear();
         ByteWriter writer = new ByteWriter();

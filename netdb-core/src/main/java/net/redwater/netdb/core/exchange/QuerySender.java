@@ -321,13 +321,19 @@ final class QuerySender {
         byte[] datagram = plan.createQuery(
                         query.targetIndex, query.queryId, flags | uploadFlag, query.peer.getToken(), upload)
                 .encode();
-        query.lateAtMillis =
-                nowMillis + (uploads == null ? query.peer.getTimeoutMillis() : uploads.getTimeoutMillis(query));
+        query.lateAtMillis = nowMillis + getTimeoutMillis(query, (flags & QueryDatagram.REPEATED_FLAG) != 0);
         if (relayFlow != null) {
             relayFlow.chargeDatagram(datagram.length);
         }
         transmissionListener.run();
         dispatcher.getEnvironment().transport().send(query.endpoint, datagram);
+    }
+
+    private long getTimeoutMillis(Query query, boolean isRepetition) {
+        if (uploads == null) {
+            return query.peer.getTimeoutMillis();
+        }
+        return isRepetition ? uploads.getRepetitionTimeoutMillis(query) : uploads.getTimeoutMillis(query);
     }
 
     /** Returns the query of the lowest bit of {@code targetMask}, which is that of a resolved target. */

@@ -26,6 +26,9 @@ final class UploadSender {
     /** The time that a target may take to write the upload to its disk. */
     private static final long WRITE_MILLIS = 100;
 
+    /** The time for which a busy target may hold the upload for its next batch. */
+    private static final long BATCH_MILLIS = 250;
+
     private static final long THROTTLE_DELAY_MILLIS = 100;
 
     private final Transport transport;
@@ -62,6 +65,11 @@ final class UploadSender {
 
     /** Returns after how long a target's confirmation is late. */
     long getTimeoutMillis(Query query) {
+        return getRepetitionTimeoutMillis(query) + BATCH_MILLIS;
+    }
+
+    /** Leaves out the batch, so that a second repetition still fits into the fan-out's timeout. */
+    long getRepetitionTimeoutMillis(Query query) {
         return query.peer.getTimeoutMillis() + WRITE_MILLIS + (sentToAll ? 0 : ROUND_INTERVAL_MILLIS);
     }
 

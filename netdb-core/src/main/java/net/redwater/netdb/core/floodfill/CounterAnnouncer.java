@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import net.redwater.netdb.core.catchup.DiskVerifier;
 import net.redwater.netdb.core.catchup.Placement;
 import net.redwater.netdb.core.catchup.ReplicaState;
@@ -42,11 +41,11 @@ final class CounterAnnouncer {
     private static final int REQUEST_TIMEOUT_MILLIS = 1000;
     private static final long FAILED_OBSERVER_RETRY_MILLIS = 10_000;
 
-    /** The datagrams of one batch, which may take {@link #MAX_BANDWIDTH_FRACTION} of the bandwidth limit. */
-    private static final double BATCH_BYTES = TARGET_COUNT * 128;
+    /** Each batch costs four datagrams and three commits, here and on its observers. journal/publish-cost.md compares intervals. */
+    private static final long BATCH_INTERVAL_MILLIS = 250;
 
-    private static final double MAX_BANDWIDTH_FRACTION = 0.02;
-    private static final long MAX_BATCH_INTERVAL_MILLIS = 150;
+    /** How far batches may run ahead of that interval, so that stores at a low rate rarely wait. */
+    private static final long BATCH_BURST_MILLIS = 3 * BATCH_INTERVAL_MILLIS;
 
     private static final int MAX_WAITING_COUNT = 4096;
     private static final int MAX_VERSION_COUNT = 4096;
@@ -57,7 +56,7 @@ final class CounterAnnouncer {
     private final Placement placement;
     private final ReplicaState state;
     private final DiskVerifier diskVerifier;
-    private final DoubleSupplier bytesPerSecond;
+    private final RecordStore store;
 
     /** For each observer whose latest request has failed, the monotonic time from which it is asked again. */
     private final Map<Contact, Long> retryMillisByObserver = new HashMap<>();
@@ -69,6 +68,9 @@ final class CounterAnnouncer {
     private List<Contact> observers = List.of();
     private @Nullable Batch nextBatch;
     private int waitingCount;
+    private int unwrittenBatchCount;
+
+    /** The monotonic time from which the next batch may start. */
     private long nextBatchMillis = Long.MIN_VALUE;
 
     CounterAnnouncer(
@@ -78,14 +80,20 @@ final class CounterAnnouncer {
             Placement placement,
             ReplicaState state,
             DiskVerifier diskVerifier,
-            DoubleSupplier bytesPerSecond) {
+            RecordStore store) {
         this.environment = environment;
         this.channel = channel;
         this.membership = membership;
         this.placement = placement;
         this.state = state;
         this.diskVerifier = diskVerifier;
-        this.bytesPerSecond = bytesPerSecond;
+        this.store = store;
+        store.addCommitListener(routingKey -> {
+            // The counter of a batch is written after every record that becomes durable before it.
+            if (unwrittenBatchCount == 0) {
+                state.recordChange();
+            }
+        });
     }
 
     /** Asks every observer for the counter that it remembers. {@code callback} runs once, after all replies or a timeout. */
@@ -110,7 +118,7 @@ final class CounterAnnouncer {
     }
 
     /**
-     * Announces a counter that is written after the record of {@code version}, whose write must have started. Both writes can share a
+     * Announces a counter that is written after the record of {@code version}, whose write must be deferred or have started. Both writes can share a
      * commit, so a slow disk does not delay the acknowledgment by a second one.
      */
     void announceRecord(StampedKey version) {
@@ -118,6 +126,8 @@ final class CounterAnnouncer {
             Batch batch = nextBatch == null ? scheduleBatch() : nextBatch;
             batch.routingKeys.add(version.routingKey());
             batchesByVersion.put(version, batch);
+        } else {
+            store.flushWrites();
         }
     }
 
@@ -140,6 +150,7 @@ final class CounterAnnouncer {
     private Batch scheduleBatch() {
         Batch batch = new Batch();
         nextBatch = batch;
+        unwrittenBatchCount++;
         long nowMillis = getNowMillis();
         environment.scheduler().schedule(Math.max(nextBatchMillis, nowMillis) - nowMillis, batch::startAnnouncement);
         return batch;
@@ -198,13 +209,14 @@ final class CounterAnnouncer {
 
         void startAnnouncement() {
             nextBatch = null;
-            double intervalMillis = 1000 * BATCH_BYTES / (MAX_BANDWIDTH_FRACTION * bytesPerSecond.getAsDouble());
-            nextBatchMillis = getNowMillis() + (long) Math.min(intervalMillis, MAX_BATCH_INTERVAL_MILLIS);
+            nextBatchMillis = Math.max(nextBatchMillis, getNowMillis() - BATCH_BURST_MILLIS) + BATCH_INTERVAL_MILLIS;
+            store.flushWrites();
             state.raiseCounter(this::sendFirstRequests);
         }
 
         /** Prefers observers that answer, and then those that are not replicas, because replicas may be restored together. */
         private void sendFirstRequests() {
+            unwrittenBatchCount--;
             Map<Contact, Long> sharedKeyCounts = new HashMap<>();
             for (Contact observer : getObservers()) {
                 ReplicaRange range = membership.getTable().getRange(observer.getPosition());

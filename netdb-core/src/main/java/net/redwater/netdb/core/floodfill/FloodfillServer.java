@@ -157,7 +157,6 @@ public final class FloodfillServer implements RequestHandler {
         RecordAdmission admission = new RecordAdmission(environment, network, history);
         ReplicaState state =
                 new ReplicaState(environment, store.getEntryCount() > 0, store.hasDamagedRows(), isFoundersFirstStart);
-        store.addCommitListener(routingKey -> state.recordChange());
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
         RetirementStore retirements = new RetirementStore(environment, network, limits.getMaxRetirementCount());
         Reconciler reconciler = new Reconciler(
@@ -188,8 +187,8 @@ public final class FloodfillServer implements RequestHandler {
         ReadinessTracker readinessTracker = new ReadinessTracker(
                 environment, network, membership, placement, state, diskVerifier, antiEntropy, migration::isFinished);
         migration.setFinishListener(readinessTracker::handleMigrationEnd);
-        CounterAnnouncer announcer = new CounterAnnouncer(
-                environment, directChannel, membership, placement, state, diskVerifier, loadControl::getBytesPerSecond);
+        CounterAnnouncer announcer =
+                new CounterAnnouncer(environment, directChannel, membership, placement, state, diskVerifier, store);
         readinessTracker.verifyDisk(announcer::queryObservers);
         Flooder flooder = new Flooder(
                 directChannel,

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.floodfill;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -57,6 +59,10 @@ final class RecordStore {
             new TreeSet<>(Comparator.comparingLong(Entry::publishTimeMillis).thenComparingLong(Entry::sequence));
     private final List<Consumer<RoutingKey>> commitListeners = new ArrayList<>();
     private final List<RecordLoader.UnindexedRow> unindexedRows;
+
+    /** The writes that wait for {@link #flushWrites}, in order. */
+    private final Queue<Runnable> deferredWrites = new ArrayDeque<>();
+
     private final long loadMillis;
     private final RecordAges ages;
     /** The latest records that another of the same version has replaced. Their publishers may have been told SAVED. */
@@ -252,13 +258,26 @@ final class RecordStore {
         return (double) pendingWriteCount / MAX_PENDING_WRITE_COUNT;
     }
 
-    /** Writes a validated record. {@code callback} learns whether it, or a newer version, is durable. */
-    void putRecord(RoutingKey routingKey, SignedRecord record, Storage.WriteCallback callback) {
-        putRecord(routingKey, record, Long.MAX_VALUE, callback);
+    /** Writes a validated record at the next {@link #flushWrites}. {@code callback} learns whether it, or a newer version, is durable. */
+    void deferRecord(RoutingKey routingKey, SignedRecord record, Storage.WriteCallback callback) {
+        deferRecord(routingKey, record, Long.MAX_VALUE, callback);
     }
 
-    /** Keeps the record for at most {@code maxRetentionMillis}, but no shorter than the version that it replaces. */
+    /** Starts the deferred writes, so that they can share a commit. */
+    void flushWrites() {
+        while (!deferredWrites.isEmpty()) {
+            deferredWrites.remove().run();
+        }
+    }
+
+    /** Writes at once, and keeps the record for at most {@code maxRetentionMillis}, but no shorter than the version that it replaces. */
     void putRecord(
+            RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
+        deferRecord(routingKey, record, maxRetentionMillis, callback);
+        flushWrites();
+    }
+
+    private void deferRecord(
             RoutingKey routingKey, SignedRecord record, long maxRetentionMillis, Storage.WriteCallback callback) {
         PendingWrite earlierWrite = pendingWrites.get(routingKey);
         VersionStamp stamp = record.getStamp();
@@ -285,7 +304,7 @@ final class RecordStore {
                 .findFirst()
                 .orElse(null);
         byte[] value = RecordLoader.encodeRow(record, tiedRecord);
-        environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), value, durable -> {
+        Storage.WriteCallback completion = durable -> {
             pendingWriteCount--;
             usedBytes -= reservedBytes;
             pendingWrites.remove(routingKey, write);
@@ -298,7 +317,9 @@ final class RecordStore {
                 commitListeners.forEach(listener -> listener.accept(routingKey));
             }
             write.callbacks.forEach(waiter -> waiter.handleCompletion(durable));
-        });
+        };
+        deferredWrites.add(
+                () -> environment.storage().put(Storage.Table.RECORDS, routingKey.toByteArray(), value, completion));
     }
 
     private boolean isNewer(SignedRecord record, SignedRecord other) {

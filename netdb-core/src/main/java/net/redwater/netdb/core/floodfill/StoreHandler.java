@@ -247,13 +247,15 @@ final class StoreHandler implements RequestHandler {
         if (missing) {
             waiters.copyWaiters(routingKey).forEach(other -> other.span.endWait(Wait.RECORD_TRANSFER));
         }
-        store.putRecord(routingKey, record, durable -> {
+        store.deferRecord(routingKey, record, durable -> {
             if (!durable) {
                 refuseWaiters(routingKey);
             }
         });
         if (missing) {
             announcer.announceRecord(new StampedKey(routingKey, record.getStamp()));
+        } else {
+            store.flushWrites();
         }
     }
 

@@ -23,7 +23,7 @@ public final class CorruptionCheck {
     private static final Logger LOG = AsyncLogger.getLogger(CorruptionCheck.class);
 
     /** The database is renamed first, because SQLite ignores the log of an empty one. */
-    private static final List<String> FILE_SUFFIXES = List.of("", "-wal", "-shm");
+    private static final List<String> FILE_SUFFIXES = List.of("", "-wal", "-shm", "-journal");
 
     /** A damaged schema or format number gives {@code SQLITE_ERROR}, and a damaged write version {@code SQLITE_READONLY}. */
     private static final Set<Integer> DAMAGE_CODES = Set.of(

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import net.redwater.netdb.router.runtime.AsyncLogger;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ final class GroupCommitWriter {
     /** How long a stall is reported after its end, unless a prompt commit follows. A slow disk must not look healthy between commits. */
     private static final Duration STALL_REPORT_DURATION = Duration.ofSeconds(30);
 
+    private static final Duration LINGER_DURATION = Duration.ofMillis(1);
+
     /** The writes up to {@code sequence} that have had no attempt yet. */
     private record Batch(List<Write> writes, long sequence, boolean last) {}
 
@@ -59,6 +62,7 @@ final class GroupCommitWriter {
     private long durableSequence;
     private long droppedWriteCount;
     private boolean lastCommitFailed;
+    private long lingerEndNanos = System.nanoTime();
 
     /** When the commit or purge in progress began. */
     private OptionalLong workStartNanos = OptionalLong.empty();
@@ -101,6 +105,13 @@ final class GroupCommitWriter {
     /** Runs {@code submitter}, whose writes then share one transaction. It must not block. */
     synchronized void submitTogether(Runnable submitter) {
         submitter.run();
+    }
+
+    /** Lets the writes of the next millisecond join a transaction that would start with the next write. */
+    synchronized void lingerBeforeCommit() {
+        if (queue.isEmpty()) {
+            lingerEndNanos = System.nanoTime() + LINGER_DURATION.toNanos();
+        }
     }
 
     void addCommitListener(Runnable listener) {
@@ -162,15 +173,18 @@ final class GroupCommitWriter {
     /** Waits for a new write, the time of a retry or the closing. The batch may be empty. */
     private synchronized Batch takeBatch() {
         boolean retrying = lastCommitFailed || pendingPurge != null;
-        while (queue.isEmpty() && refusedWrites.getWrites().isEmpty() && !closed) {
-            try {
+        try {
+            while (queue.isEmpty() && refusedWrites.getWrites().isEmpty() && !closed) {
                 wait(retrying ? RETRY_INTERVAL.toMillis() : 0);
-            } catch (InterruptedException exception) {
-                closed = true;
+                if (retrying) {
+                    break;
+                }
             }
-            if (retrying) {
-                break;
+            while (lingerEndNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, lingerEndNanos - System.nanoTime());
             }
+        } catch (InterruptedException exception) {
+            closed = true;
         }
         List<Write> writes = new ArrayList<>(queue);
         writes.addAll(refusedWrites.getWrites());

@@ -174,6 +174,10 @@ public final class SqliteDatabase implements AutoCloseable {
         public void put(Table table, byte[] key, byte[] value, WriteCallback callback) {
             // A record that was not written is refused, and its publisher or another replica sends it again.
             RetryPolicy policy = table == Table.RECORDS ? RetryPolicy.NEVER : getRetryPolicy(table);
+            if (table == Table.RECORDS) {
+                // The rest of its batch and the write counter follow at once.
+                writer.lingerBeforeCommit();
+            }
             int checksum = RowChecksums.computeChecksum(namespace, table.name(), key, value);
             submitWrite(
                     table,

@@ -58,7 +58,7 @@ final class RouterAgent {
         SetupSchedule setup = context.plan.getSetup();
         boolean initial = planned.origin() == PlannedRouter.Origin.INITIAL;
         long timeMicros = Plan.START_MICROS + (initial ? setup.getRouterStartMillis(planned.index()) * 1000 : 0);
-        if (initial && !planned.isFloodfill()) {
+        if (initial && !planned.isFloodfill() && !setup.isFixed()) {
             SetupPacer.scheduleStep(setup, host, timeMicros, this::beginRun);
         } else {
             host.scheduleAt(timeMicros, this::beginRun);

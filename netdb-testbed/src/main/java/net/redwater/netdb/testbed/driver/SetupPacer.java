@@ -1,5 +1,7 @@
 package net.redwater.netdb.testbed.driver;
 
+import net.redwater.netdb.testbed.history.Operation;
+import net.redwater.netdb.testbed.plan.Plan;
 import net.redwater.netdb.testbed.plan.SetupSchedule;
 
 /**
@@ -12,15 +14,22 @@ final class SetupPacer {
 
     private SetupPacer() {}
 
-    /** Runs {@code step} at {@code timeMicros}, or later if that timer is late and the setup has no fixed length. */
+    /** Runs {@code step} at {@code timeMicros}, or later if that timer is late and the setup leaves time for that. */
     static void scheduleStep(SetupSchedule setup, RouterHost host, long timeMicros, Runnable step) {
         host.scheduleAt(timeMicros, () -> {
             long nowMicros = host.getTimeMicros();
-            if (setup.isFixed() || nowMicros - timeMicros <= MAX_LATENESS_MICROS) {
+            if (nowMicros - timeMicros <= MAX_LATENESS_MICROS || !mayPostpone(setup, nowMicros)) {
                 step.run();
             } else {
                 scheduleStep(setup, host, nowMicros + host.getRandom().nextLong(MAX_POSTPONEMENT_MICROS), step);
             }
         });
+    }
+
+    /** A postponed publish must still end within a setup of fixed length. */
+    private static boolean mayPostpone(SetupSchedule setup, long nowMicros) {
+        return !setup.isFixed()
+                || nowMicros + MAX_POSTPONEMENT_MICROS + Operation.DEADLINE_MICROS
+                        <= Plan.START_MICROS + setup.getDurationMillis() * 1000;
     }
 }
