@@ -22,9 +22,9 @@ final class BucketDigests {
      * The routing key and the stamp end in hash bits already, so they are only mixed with {@code salt}. That is fresh for each
      * reconciliation, so a publisher cannot prepare records whose digests cancel.
      */
-    void addVersion(long salt, StampedKey version) {
-        long seed = salt ^ version.routingKey().suffix() ^ version.stamp().headerHashPrefix();
-        digests[getBucketIndex(version.routingKey())] += new SplittableRandom(seed).nextLong();
+    void addVersion(long salt, RoutingKey routingKey, long headerHashPrefix) {
+        long seed = salt ^ routingKey.suffix() ^ headerHashPrefix;
+        digests[getBucketIndex(routingKey)] += new SplittableRandom(seed).nextLong();
     }
 
     void write(ByteWriter writer) {

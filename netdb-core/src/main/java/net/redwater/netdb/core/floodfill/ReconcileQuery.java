@@ -40,15 +40,15 @@ record ReconcileQuery(
         boolean contains(RecordStore.Entry entry) {
             return entry.publishTimeMillis() >= sinceMillis
                     && entry.retentionEndMillis() > wallTimeMillis
-                    && range.contains(entry.version().routingKey())
-                    && peerRange.contains(entry.version().routingKey());
+                    && range.contains(entry.getRoutingKey())
+                    && peerRange.contains(entry.getRoutingKey());
         }
 
         BucketDigests computeDigests(RecordStore store) {
             BucketDigests digests = new BucketDigests();
-            for (RecordStore.Entry entry : store.getEntriesPublishedSince(sinceMillis)) {
+            for (RecordStore.Entry entry : store.getRecentEntries(sinceMillis)) {
                 if (contains(entry)) {
-                    digests.addVersion(salt, entry.version());
+                    digests.addVersion(salt, entry.getRoutingKey(), entry.headerHashPrefix());
                 }
             }
             return digests;
@@ -59,7 +59,8 @@ record ReconcileQuery(
             for (RetirementStore.Entry entry : retirements.getEntriesAfter(0)) {
                 for (StampedKey version : retirements.listLapsedVersions(entry, store)) {
                     if (range.contains(version.routingKey()) && peerRange.contains(version.routingKey())) {
-                        digests.addVersion(salt, version);
+                        digests.addVersion(
+                                salt, version.routingKey(), version.stamp().headerHashPrefix());
                     }
                 }
             }

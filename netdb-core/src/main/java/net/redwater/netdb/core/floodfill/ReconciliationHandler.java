@@ -151,7 +151,7 @@ final class ReconciliationHandler {
         double scansPerEntry = store.getOccupancy() / Math.max(1, store.getEntryCount());
         for (RecordStore.Entry entry : store.getEntriesAfter(query.cursor())) {
             recentScans.addAmount(scansPerEntry, nowMillis);
-            RoutingKey routingKey = entry.version().routingKey();
+            RoutingKey routingKey = entry.getRoutingKey();
             boolean isMatched = entry.sequence() <= comparison.sequence()
                     && !BucketDigests.isInBuckets(routingKey, comparison.bucketMask())
                     && window.contains(entry);
@@ -161,7 +161,7 @@ final class ReconciliationHandler {
                 if (page.getLength() + StampedKey.MAX_BYTES > Request.MAX_BLOB_BYTES) {
                     return entry.sequence() - 1;
                 }
-                entry.version().write(page);
+                new StampedKey(routingKey, entry.stamp()).write(page);
             }
         }
         return store.getLastSequence();

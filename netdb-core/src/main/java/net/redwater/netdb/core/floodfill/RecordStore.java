@@ -4,17 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -52,11 +47,7 @@ final class RecordStore {
     private final Map<RoutingKey, PendingWrite> pendingWrites = new HashMap<>();
 
     private final Map<RoutingKey, Entry> entriesByKey = new HashMap<>();
-    private final NavigableSet<Entry> entriesByDeletionTime =
-            new TreeSet<>(Comparator.comparingLong(Entry::deletionMillis).thenComparingLong(Entry::sequence));
-    private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
-    private final NavigableSet<Entry> entriesByPublishTime =
-            new TreeSet<>(Comparator.comparingLong(Entry::publishTimeMillis).thenComparingLong(Entry::sequence));
+    private final CommitLog log = new CommitLog();
     private final List<Consumer<RoutingKey>> commitListeners = new ArrayList<>();
     private final List<RecordLoader.UnindexedRow> unindexedRows;
 
@@ -82,18 +73,25 @@ final class RecordStore {
     private long lastSequence;
 
     /**
-     * The index entry of a durable record.
+     * The index entry of a durable record. It holds all that a digest needs in fields of its own.
      *
      * @param sequence the rank of its commit since this process started, from 1
      * @param deletionMillis in running time, so that no clock step, suspend or vote can delete an acknowledged record (R9)
      */
     record Entry(
-            StampedKey version,
+            long position,
+            long suffix,
+            VersionStamp stamp,
+            long headerHashPrefix,
             long sequence,
             long publishTimeMillis,
             long retentionEndMillis,
             long deletionMillis,
-            long resumeExpiryMillis) {}
+            long resumeExpiryMillis) {
+        RoutingKey getRoutingKey() {
+            return new RoutingKey(position, suffix);
+        }
+    }
 
     RecordStore(Environment environment, NetworkDefinition network, SettingsHistory history, StoreLimits limits) {
         this.environment = environment;
@@ -169,19 +167,20 @@ final class RecordStore {
     }
 
     /** Returns a view of the entries above {@code sequence}, in the order of their commits. */
-    Collection<Entry> getEntriesAfter(long sequence) {
-        return entriesBySequence.tailMap(sequence, false).values();
+    Iterable<Entry> getEntriesAfter(long sequence) {
+        return log.getEntriesAfter(sequence);
     }
 
-    Collection<Entry> getEntriesPublishedSince(long wallTimeMillis) {
-        StampedKey version = new StampedKey(RoutingKey.MIN, VersionStamp.NONE);
-        return entriesByPublishTime.tailSet(new Entry(version, 0, wallTimeMillis, 0, 0, 0));
+    /** Returns a view that includes all entries that were published at {@code wallTimeMillis} or later. */
+    Iterable<Entry> getRecentEntries(long wallTimeMillis) {
+        return log.getRecentEntries(wallTimeMillis);
     }
 
+    /** Scans the store. */
     OptionalLong findLatestPublishTimeMillis() {
-        return entriesByPublishTime.isEmpty()
-                ? OptionalLong.empty()
-                : OptionalLong.of(entriesByPublishTime.last().publishTimeMillis);
+        return entriesByKey.values().stream()
+                .mapToLong(Entry::publishTimeMillis)
+                .max();
     }
 
     /** Returns whether {@code stamp} is newer than both the durable version and any that is being written. */
@@ -342,11 +341,12 @@ final class RecordStore {
     private void deleteObsoleteRecords() {
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
         long nowMillis = environment.clock().getRunningMillis();
-        List<RoutingKey> obsoleteKeys = entriesByDeletionTime.stream()
-                .takeWhile(entry -> entry.deletionMillis <= nowMillis)
-                .map(entry -> entry.version.routingKey())
-                .filter(routingKey -> !pendingWrites.containsKey(routingKey))
-                .toList();
+        List<RoutingKey> obsoleteKeys = new ArrayList<>();
+        for (Entry entry : log.getEntriesAfter(0)) {
+            if (entry.deletionMillis <= nowMillis && !pendingWrites.containsKey(entry.getRoutingKey())) {
+                obsoleteKeys.add(entry.getRoutingKey());
+            }
+        }
         for (RoutingKey routingKey : obsoleteKeys) {
             assert getRetentionLeftMillis(routingKey) == 0 : "deleting a record before the end of its retention";
             removeRecord(routingKey);
@@ -385,7 +385,10 @@ final class RecordStore {
         }
         removeRecord(routingKey);
         Entry entry = new Entry(
-                new StampedKey(routingKey, record.getStamp()),
+                routingKey.position(),
+                routingKey.suffix(),
+                record.getStamp(),
+                record.getStamp().headerHashPrefix(),
                 ++lastSequence,
                 header.publishTimeMillis(),
                 header.publishTimeMillis() + retentionMillis,
@@ -399,9 +402,7 @@ final class RecordStore {
             renewalKeys.addRecord(routingKey, record);
         }
         entriesByKey.put(routingKey, entry);
-        entriesByDeletionTime.add(entry);
-        entriesBySequence.put(entry.sequence, entry);
-        entriesByPublishTime.add(entry);
+        log.addEntry(entry);
         assert areIndexesComplete();
         return keptMillis;
     }
@@ -415,19 +416,14 @@ final class RecordStore {
         Entry entry = entriesByKey.remove(routingKey);
         if (entry != null) {
             pairedClaimCount -= entriesByKey.containsKey(routingKey.toggleClaimBit()) ? 1 : 0;
-            entriesByDeletionTime.remove(entry);
-            entriesBySequence.remove(entry.sequence);
-            entriesByPublishTime.remove(entry);
+            log.removeEntry(entry);
         }
         assert areIndexesComplete();
     }
 
     private boolean areIndexesComplete() {
         int count = records.size() + claims.size();
-        return count == entriesByKey.size()
-                && count == entriesByDeletionTime.size()
-                && count == entriesBySequence.size()
-                && count == entriesByPublishTime.size();
+        return count == entriesByKey.size() && count == log.getEntryCount();
     }
 
     private record PendingWrite(SignedRecord record, List<Storage.WriteCallback> callbacks) {}
