@@ -82,7 +82,7 @@ public final class LookupBurst {
         System.exit(allFound ? 0 : 1);
     }
 
-    /** The service at index {@code i} has the tunnel ID {@code i + 1}. A router takes at most 256 services. */
+    /** The service at index {@code i} has the tunnel ID {@code i + 1}. */
     private static List<String> publishServices(Path devnet, int count) throws Exception {
         JsonNode routers = MAPPER.readTree(devnet.resolve("devnet.json").toFile()).path("routers");
         Path keyDirectory = Files.createTempDirectory(devnet, "keys-");

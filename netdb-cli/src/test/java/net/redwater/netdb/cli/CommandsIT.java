@@ -104,6 +104,26 @@ final class CommandsIT {
     }
 
     @Test
+    void batchRegistersTheServicesOfAFileAndWithdrawsThem() throws Exception {
+        TestService service = TestService.create(directory);
+        String line = "{\"key_file\": \"%s\", \"entry_points\": [{\"gateway\": \"" + TestService.GATEWAY
+                + "\", \"tunnel_id\": 7}]}\r\n";
+        Path file = service.keyFile().resolveSibling("services.jsonl");
+        Files.writeString(file, line.formatted("service.key") + line.formatted("missing.key"));
+        runCommand("service", "batch", "register", "--data-dir", publisher, file)
+                .assertBadInput("line 2", "missing.key");
+
+        Files.writeString(file, "\r\n" + line.formatted("service.key"));
+        JsonNode saved = runJsonCommand("service", "batch", "register", "--data-dir", publisher, file);
+        assertThat(saved.get("line").asInt()).isEqualTo(2);
+        service.assertLookupReturns(reader, saved);
+
+        Files.writeString(file, service.address() + "\n");
+        runJsonCommand("service", "batch", "withdraw", "--data-dir", publisher, file);
+        runCommand("lookup", "--data-dir", reader, service.address()).assertExitCode(1);
+    }
+
+    @Test
     void standbyWaitsUntilItsNewerDelegationReplacesAStolenKey() throws Exception {
         TestService service = TestService.create(directory);
         Path stolenKey = service.delegateKey("stolen.key");

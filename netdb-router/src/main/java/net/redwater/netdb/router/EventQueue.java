@@ -14,18 +14,24 @@ final class EventQueue {
     private static final Logger LOG = AsyncLogger.getLogger(EventQueue.class);
 
     private final Executor callbackExecutor;
+    private final int maxEventCount;
 
     // Guarded by this.
     private final Queue<Runnable> events = new ArrayDeque<>(1);
     private boolean delivering;
 
     EventQueue(Executor callbackExecutor) {
+        this(callbackExecutor, MAX_QUEUED_EVENT_COUNT);
+    }
+
+    EventQueue(Executor callbackExecutor, int maxEventCount) {
+        this.maxEventCount = maxEventCount;
         this.callbackExecutor = callbackExecutor;
     }
 
     /** An observer that falls behind loses the oldest events, since the newest describe the present state. */
     synchronized void enqueueEvent(Runnable event) {
-        if (events.size() == MAX_QUEUED_EVENT_COUNT) {
+        if (events.size() == maxEventCount) {
             events.remove();
         }
         events.add(event);

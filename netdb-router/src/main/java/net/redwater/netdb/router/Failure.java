@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** A lookup, publish or sample without a trustworthy result. A failed publish may still have reached some replicas. */
-public sealed interface Failure extends LookupResult, PublishResult, SampleResult {
+public sealed interface Failure extends LookupResult, PublishResult, UnregisterResult, SampleResult {
     /** Describes the cause for an operator. It names no key or address, so it can be logged. */
     String message();
 

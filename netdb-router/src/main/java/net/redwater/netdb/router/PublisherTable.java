@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import net.redwater.netdb.core.hosting.HostedServices;
 import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
@@ -18,7 +19,7 @@ import net.redwater.netdb.core.runtime.Scheduler;
  * two would keep superseding each other's records. A publisher stays here while it has calls, so that none of them supersedes a later one.
  */
 final class PublisherTable {
-    static final int MAX_SERVICE_COUNT = 256;
+    static final int MAX_SERVICE_COUNT = HostedServices.MAX_SERVICE_COUNT;
 
     /** After a single publish the tunnels are kept this long, in case another follows. */
     private static final long IDLE_TIMEOUT_MILLIS = 30_000;

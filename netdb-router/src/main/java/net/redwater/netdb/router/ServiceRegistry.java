@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import net.redwater.netdb.core.hosting.PublishWindow;
 import net.redwater.netdb.core.record.Delegation;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * they are unregistered.
  */
 public final class ServiceRegistry {
+    /** The most services that a router republishes, registered or not, and the most elements of a batch. */
+    public static final int MAX_SERVICE_COUNT = PublisherTable.MAX_SERVICE_COUNT;
+
     private static final Failure READERS_WIDENED =
             new Failure.Rejected(RejectionReason.READERS_WIDENED.getDescription());
     private static final Failure KEY_RETIRED =
@@ -47,6 +50,7 @@ public final class ServiceRegistry {
     private final NetworkParameters parameters;
     private final DurabilityGate gate;
     private final RegistrationQueue queue;
+    private final PublishWindow batchWindow;
     private final RegistrationStore store;
     private final BiFunction<ServiceIdentity, PublicationObserver, ServicePublisher> publisherFactory;
 
@@ -66,6 +70,7 @@ public final class ServiceRegistry {
         this.parameters = parameters;
         this.gate = gate;
         queue = new RegistrationQueue(scheduler);
+        batchWindow = new PublishWindow(clock, scheduler);
         this.store = store;
         this.publisherFactory = publisherFactory;
     }
@@ -112,23 +117,13 @@ public final class ServiceRegistry {
     public CompletableFuture<Boolean> unregisterWithoutWithdrawal(ServiceAddress address) {
         Objects.requireNonNull(address, "address");
         return dispatcher
-                .<Supplier<Boolean>>submitOperation(
-                        callback -> {
-                            DurabilityGate.Call call =
-                                    gate.startCall(failure -> callback.accept(throwFailure(failure)));
-                            queue.abortRequests(address);
-                            Registration registration = registrations.remove(address);
-                            if (registration == null) {
-                                call.finishWhenDurable(() -> callback.accept(() -> false));
-                                return;
-                            }
-                            registration.publisher.closePermanently();
-                            store.delete(
-                                    registration.row.service(),
-                                    durable -> call.finishIfDurable(durable, () -> callback.accept(() -> true)));
-                        },
-                        ServiceRegistry::throwFailure)
-                .thenApply(Supplier::get);
+                .<UnregisterResult>submitOperation(callback -> eraseRegistration(address, callback), failure -> failure)
+                .thenApply(result -> {
+                    if (result instanceof Failure failure) {
+                        throw new IllegalStateException(failure.message());
+                    }
+                    return ((UnregisterResult.Completed) result).wasRegistered();
+                });
     }
 
     /**
@@ -150,6 +145,47 @@ public final class ServiceRegistry {
                         .copy(),
                 timeout,
                 () -> Optional.of(timeout.createPublishFailure()));
+    }
+
+    /**
+     * Registers each service as {@link #register} does, in the order of the list and as fast as the network permits. Each result is due within
+     * 10 s of its own start. Cancelling the future starts no further registration.
+     *
+     * @return the results, in the order of {@code registrations}
+     * @throws IllegalArgumentException if the list has more than {@link #MAX_SERVICE_COUNT} elements
+     */
+    public CompletableFuture<List<PublishResult>> registerAll(
+            List<ServiceRegistration> registrations, BatchObserver<PublishResult> observer) {
+        return startBatch(
+                new BatchCall.Operation<ServiceRegistration, PublishResult>(
+                        (registration, callback) -> new RegisterCall(registration, callback).start(),
+                        failure -> failure,
+                        ServiceRegistry::isTransientFailure),
+                registrations,
+                observer);
+    }
+
+    /** Like {@link #registerAll}, for {@link #unregister}. */
+    public CompletableFuture<List<Optional<PublishResult>>> unregisterAll(
+            List<ServiceAddress> addresses, BatchObserver<Optional<PublishResult>> observer) {
+        return startBatch(
+                new BatchCall.Operation<ServiceAddress, Optional<PublishResult>>(
+                        this::removeRegistration,
+                        Optional::of,
+                        result -> result.filter(ServiceRegistry::isTransientFailure)
+                                .isPresent()),
+                addresses,
+                observer);
+    }
+
+    /** Like {@link #registerAll}, for {@link #unregisterWithoutWithdrawal}. */
+    public CompletableFuture<List<UnregisterResult>> unregisterAllWithoutWithdrawal(
+            List<ServiceAddress> addresses, BatchObserver<UnregisterResult> observer) {
+        return startBatch(
+                new BatchCall.Operation<ServiceAddress, UnregisterResult>(
+                        this::eraseRegistration, failure -> failure, ServiceRegistry::isTransientFailure),
+                addresses,
+                observer);
     }
 
     /** Returns the registered services. */
@@ -197,10 +233,30 @@ public final class ServiceRegistry {
         return ServicePublisher.findWidening(previous.record(), next.record(), policy);
     }
 
-    private static Supplier<Boolean> throwFailure(Failure failure) {
-        return () -> {
-            throw new IllegalStateException(failure.message());
-        };
+    private static boolean isTransientFailure(Object result) {
+        return result instanceof Failure.Busy || result instanceof Failure.Unavailable;
+    }
+
+    private <E, R> CompletableFuture<List<R>> startBatch(
+            BatchCall.Operation<E, R> operation, List<E> elements, BatchObserver<R> observer) {
+        if (elements.size() > MAX_SERVICE_COUNT) {
+            throw new IllegalArgumentException(
+                    "the batch has " + elements.size() + " services, expected at most " + MAX_SERVICE_COUNT);
+        }
+        return BatchCall.start(dispatcher, batchWindow, operation, elements, observer);
+    }
+
+    private void eraseRegistration(ServiceAddress address, Consumer<UnregisterResult> callback) {
+        DurabilityGate.Call call = gate.startCall(callback::accept);
+        queue.abortRequests(address);
+        Registration registration = registrations.remove(address);
+        Runnable resultReporter = () -> callback.accept(new UnregisterResult.Completed(registration != null));
+        if (registration == null) {
+            call.finishWhenDurable(resultReporter);
+            return;
+        }
+        registration.publisher.closePermanently();
+        store.delete(registration.row.service(), durable -> call.finishIfDurable(durable, resultReporter));
     }
 
     private CompletableFuture<PublishResult> submitRegistration(
@@ -210,11 +266,8 @@ public final class ServiceRegistry {
             ReaderPolicy policy,
             CallTimeout timeout) {
         Objects.requireNonNull(timeout, "timeout");
-        Objects.requireNonNull(policy, "policy");
-        Objects.requireNonNull(service, "service");
-        Objects.requireNonNull(record, "record");
-        return dispatcher.submitPublish(
-                callback -> new RegisterCall(service, record, role, policy, callback).start(), timeout);
+        ServiceRegistration registration = new ServiceRegistration(service, record, role, policy);
+        return dispatcher.submitPublish(callback -> new RegisterCall(registration, callback).start(), timeout);
     }
 
     private void removeRegistration(ServiceAddress address, Consumer<Optional<PublishResult>> callback) {
@@ -260,16 +313,11 @@ public final class ServiceRegistry {
         private final long startMillis = clock.getMonotonicMillis();
         private final PendingChange change;
 
-        RegisterCall(
-                ServiceIdentity service,
-                ServiceRecord record,
-                Optional<HostRole> role,
-                ReaderPolicy policy,
-                Consumer<PublishResult> callback) {
-            this.service = service;
-            this.record = record;
-            this.role = role;
-            this.policy = policy;
+        RegisterCall(ServiceRegistration registration, Consumer<PublishResult> callback) {
+            service = registration.service();
+            record = registration.record();
+            role = registration.role();
+            policy = registration.policy();
             address = service.address();
             change = new PendingChange(gate.guardCall(callback));
         }

@@ -154,6 +154,24 @@ class PublisherTableTest {
         assertThat(lookupService()).isInstanceOf(closed ? OperationResult.NotFound.class : OperationResult.Found.class);
     }
 
+    @Test
+    void serviceBeyondTheLimitIsRejected() {
+        for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
+            ServiceIdentity service = network.createService();
+            assertThat(table.findConflict(service)).isEmpty();
+            table.acquirePublisher(service);
+        }
+
+        createPublisher(master).keepAlive(record, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, results::add);
+
+        assertThat(results)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Failure.Rejected.class,
+                        rejected -> assertThat(rejected.message()).contains("12000"));
+        assertThat(table.countServices()).isEqualTo(PublisherTable.MAX_SERVICE_COUNT);
+    }
+
     private PublisherTable createTable() {
         return new PublisherTable(host.getNode()::createPublisher, hostScheduler);
     }

@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 /** The hosting classes of {@link Router} on a simulated router. It records its calls, signatures and results. */
 final class SimulatedServiceHost implements NodeCustomizer {
     /** A closed pool runs each callback on its caller's thread, and so in virtual time. */
-    private static final CallbackPool CALLBACK_POOL = new CallbackPool(Executors.defaultThreadFactory());
+    static final CallbackPool CALLBACK_POOL = new CallbackPool(Executors.defaultThreadFactory());
 
     static {
         CALLBACK_POOL.close();

@@ -119,7 +119,25 @@ public final class ApiClient {
         return sendRequest("POST", appendTimeout("/v1/services", timeout), request);
     }
 
-    JsonNode listServices() {
+    /** Runs the batch {@code operation} on the lines of {@code body}, and reports each result as it arrives. */
+    public void runBatch(String operation, byte[] body, Consumer<JsonNode> resultConsumer) {
+        try (ApiConnection connection = new ApiConnection(server, token)) {
+            InputStream response = connection.sendRequest("POST", "/v1/batches/" + operation, body, NO_TIMEOUT);
+            BufferedReader reader = new BufferedReader(new InputStreamReader(response, StandardCharsets.UTF_8));
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                JsonNode result = MAPPER.readTree(line);
+                if (!result.has("line")) {
+                    throw new UnavailableException(
+                            requireAccepted(result).path("message").asText());
+                }
+                resultConsumer.accept(result);
+            }
+        } catch (IOException exception) {
+            throw createUnavailableException(exception);
+        }
+    }
+
+    public JsonNode listServices() {
         return sendQuery("/v1/services");
     }
 

@@ -12,7 +12,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code netdb service} and its subcommands. */
-@Command(name = "service", description = "Manage the services that a router republishes, also after restarts.")
+@Command(
+        name = "service",
+        subcommands = ServiceBatchCommand.class,
+        description = "Manage the services that a router republishes, also after restarts.")
 public final class ServiceCommand {
     @Command(name = "register", description = "Store a service's key and record in the router, or update them.")
     int registerService(

@@ -115,7 +115,7 @@ final class ScenarioBenchmarkMemoryCommand implements Callable<Integer> {
         }
     }
 
-    private static long readMebibytes(RouterProcess router, String fieldPrefix) throws IOException {
+    static long readMebibytes(RouterProcess router, String fieldPrefix) throws IOException {
         try (Stream<String> lines =
                 Files.lines(Path.of("/proc", Long.toString(router.process().pid()), "status"))) {
             String field = lines.filter(line -> line.startsWith(fieldPrefix))

@@ -58,6 +58,7 @@ final class HostCoordinator implements PublicationListener {
     record Parts(
             RecordSigner signer,
             ServiceHost host,
+            HostedServices services,
             Republisher republisher,
             ScheduleStore.Slot scheduleSlot,
             PublishAction publishAction,
@@ -71,6 +72,7 @@ final class HostCoordinator implements PublicationListener {
     private final Supplier<HostCoordinator> latestCoordinator;
     private final ServiceHost host;
     private final RecordSigner signer;
+    private final HostedServices services;
     private final Republisher republisher;
     private final ScheduleStore.Slot scheduleSlot;
     private final RecordProbe probe;
@@ -82,6 +84,7 @@ final class HostCoordinator implements PublicationListener {
     private final Backoff backoff;
     private Cancellable checkTimer = Cancellable.NONE;
     private Cancellable check = Cancellable.NONE;
+    private Cancellable checkTicket = Cancellable.NONE;
 
     /** The monotonic time of the scheduled check, if there is one. */
     private long checkAtMillis = Long.MAX_VALUE;
@@ -144,6 +147,7 @@ final class HostCoordinator implements PublicationListener {
         readers = host.readers;
         pendingPublishes = parts.pendingPublishes();
         latestCoordinator = parts.latestCoordinator();
+        services = parts.services();
         republisher = parts.republisher();
         scheduleSlot = parts.scheduleSlot();
         probe = host.probe;
@@ -185,18 +189,35 @@ final class HostCoordinator implements PublicationListener {
             }
             return;
         }
+        startWaiting();
+        checkRecord(hasFailed -> {});
+    }
+
+    /** Like {@link #start} for a record that this router has hosted before. Without a stored schedule, it waits for the {@link PublishWindow}. */
+    void resume() {
+        if (tryResume()) {
+            return;
+        }
+        if (role == HostRole.PRIMARY) {
+            startPublishing(republisher::startAfterHostEvent);
+        } else {
+            startWaiting();
+            checkInWindow();
+        }
+    }
+
+    private void startWaiting() {
         // Even if every check fails, a record that is live now has lapsed by then.
         takeoverMillis = Math.min(takeoverMillis, getWallTimeMillis() + getLifetimeMillis());
         // The first result may take a check and a publish, but has the timeout of one call.
         firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
-        checkRecord();
     }
 
     /**
      * Continues the stored schedule in place of {@link #start}, so that no lookup or publish shows the time of this call (R12). Returns
      * false if there is none for the newest version that this router knows, or if a publish would be rejected.
      */
-    boolean tryResume() {
+    private boolean tryResume() {
         if (policy == ReaderPolicy.WIDEN || host.isKeyRetired() || readers.isWidenedBy(record.authorizedClients())) {
             return false;
         }
@@ -218,8 +239,7 @@ final class HostCoordinator implements PublicationListener {
                 || !VersionStamp.read(waitPayload).equals(knownStamp)) {
             return false;
         }
-        takeoverMillis = getWallTimeMillis() + getLifetimeMillis();
-        firstResultTimer = context.schedule(OperationGuard.CALL_TIMEOUT_MILLIS, this::reportMissingResult);
+        startWaiting();
         resumeWaiting(new RecordProbe.Version(knownStamp, waitPayload.readLong(), waitPayload.readLong(), null));
         return true;
     }
@@ -228,14 +248,14 @@ final class HostCoordinator implements PublicationListener {
     private void resumeWaiting(RecordProbe.Version version) {
         long remainingMillis = computeTakeoverMillis(version) - getWallTimeMillis();
         if (!context.environment().clock().isVerified() && getWallTimeMillis() < takeoverMillis) {
-            checkTimer = context.schedule(Republisher.CLOCK_POLL_INTERVAL_MILLIS, () -> resumeWaiting(version));
+            checkTimer = context.schedule(services.getClockPollIntervalMillis(), () -> resumeWaiting(version));
         } else if (remainingMillis > 0) {
             takeoverMillis = computeTakeoverMillis(version);
             waitingForOtherHost = true;
             scheduleCheck(Math.min(remainingMillis, drawDelayMillis(0, STANDBY_CHECK_FRACTION)));
             deferToOtherHost(version);
         } else {
-            checkRecord();
+            checkInWindow();
         }
     }
 
@@ -250,7 +270,7 @@ final class HostCoordinator implements PublicationListener {
     private void endChecks() {
         stopped = true;
         checkTimer.cancel();
-        check.cancel();
+        cancelCheck();
         reportMissingResult();
     }
 
@@ -378,9 +398,30 @@ final class HostCoordinator implements PublicationListener {
         endChecks();
     }
 
-    private void checkRecord() {
+    private void checkInWindow() {
+        cancelCheck();
+        PublishWindow.Ticket ticket = services.getWindow()
+                .submitOperation(takeoverMillis - getWallTimeMillis(), permit -> checkRecord(permit::finishOperation));
+        checkTicket = ticket::cancel;
+    }
+
+    /** {@code endCallback} learns whether the lookup has failed. */
+    private void checkRecord(Consumer<Boolean> endCallback) {
         checkAtMillis = Long.MAX_VALUE;
-        check = probe.findNewestVersion(this::handleVersion, (failure, readVersion) -> handleFailedCheck(failure));
+        check = probe.findNewestVersion(
+                version -> {
+                    endCallback.accept(false);
+                    handleVersion(version);
+                },
+                (failure, readVersion) -> {
+                    endCallback.accept(true);
+                    handleFailedCheck(failure);
+                });
+    }
+
+    private void cancelCheck() {
+        check.cancel();
+        checkTicket.cancel();
     }
 
     /** Handles a standby's check. */
@@ -485,7 +526,7 @@ final class HostCoordinator implements PublicationListener {
             return true;
         }
         if (!stopped) {
-            check.cancel();
+            cancelCheck();
             handleVersion(version);
         }
         return false;
@@ -546,6 +587,10 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private void startPublishing() {
+        startPublishing(republisher::start);
+    }
+
+    private void startPublishing(Consumer<Republisher.Publication> starter) {
         HostCoordinator latest = latestCoordinator.get();
         if (latest.stopped) {
             return;
@@ -554,7 +599,7 @@ final class HostCoordinator implements PublicationListener {
         latest.reportedVersion = 0;
         latest.waitingForOtherHost = false;
         boolean wasRunning = republisher.isRunning();
-        republisher.start(latest.createPublication());
+        starter.accept(latest.createPublication());
         if (!wasRunning) {
             // The publishes may fail without any lookup, and the live record may be another host's or an earlier
             // process's.
@@ -588,7 +633,7 @@ final class HostCoordinator implements PublicationListener {
         checkTimer.cancel();
         if (!stopped) {
             checkAtMillis = context.getMonotonicMillis() + delayMillis;
-            checkTimer = context.schedule(delayMillis, this::checkRecord);
+            checkTimer = context.schedule(delayMillis, this::checkInWindow);
         }
     }
 

@@ -5,13 +5,31 @@ import java.util.Set;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.runtime.Environment;
 
-/** What the publishers of one router share, so that its own record is not published together with a service's (R12). */
-final class HostedServices {
+/** What the publishers of one router share, so that its own record is not published together with a service's (R12), nor thousands of services at once. */
+public final class HostedServices {
+    /** The limit of a router. With those that it has hosted recently, they fit into its {@link RestrictionMemory}. */
+    public static final int MAX_SERVICE_COUNT = 12_000;
+
+    /** Bounds the timers of the resumed services while the clock is unverified. */
+    private static final int MAX_CLOCK_POLLS_PER_MILLISECOND = 10;
+
+    private final PublishWindow window;
     private final ScheduleStore scheduleStore;
     private final Set<Republisher> republishers = new LinkedHashSet<>();
 
     HostedServices(Environment environment, NetworkParameters parameters) {
         scheduleStore = new ScheduleStore(environment, parameters);
+        window = new PublishWindow(environment.clock(), environment.scheduler());
+    }
+
+    /** Returns the window of the operations that are off their schedule and have no caller. */
+    PublishWindow getWindow() {
+        return window;
+    }
+
+    long getClockPollIntervalMillis() {
+        return Math.max(
+                Republisher.CLOCK_POLL_INTERVAL_MILLIS, scheduleStore.getRowCount() / MAX_CLOCK_POLLS_PER_MILLISECOND);
     }
 
     ScheduleStore getScheduleStore() {

@@ -51,6 +51,7 @@ public final class Publisher {
     private final Backoff backoff;
 
     private final Publish.Parts parts;
+    private final HostedServices services;
     private final Republisher republisher;
 
     /** Null for a router's own record. */
@@ -89,6 +90,7 @@ public final class Publisher {
             UnaryOperator<PublishObserver> interceptor) {
         this.context = context;
         this.interceptor = interceptor;
+        this.services = services;
         signer = new RecordSigner(context.environment(), context.network().parameters(), owner, versionMemory);
         operations = new OperationTracker(context);
         backoff = new Backoff(
@@ -202,9 +204,7 @@ public final class Publisher {
     public void resumeService(ServiceRecord record, HostRole role, PublicationListener listener) {
         if (coordinator == null && callCount == 0 && !getQueue().hasOtherKeysCall()) {
             coordinator = createCoordinator(record, role, ReaderPolicy.KEEP_RESTRICTION, listener);
-            if (!coordinator.tryResume()) {
-                coordinator.start(null, false);
-            }
+            coordinator.resume();
         } else {
             hostService(record, role, ReaderPolicy.KEEP_RESTRICTION, listener);
         }
@@ -217,6 +217,7 @@ public final class Publisher {
                 new HostCoordinator.Parts(
                         signer,
                         Objects.requireNonNull(host),
+                        services,
                         republisher,
                         scheduleSlot,
                         (hostedRecord, hostedPolicy, callback) -> enqueueCall(

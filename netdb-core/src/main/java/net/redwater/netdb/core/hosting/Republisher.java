@@ -64,6 +64,7 @@ final class Republisher {
 
     private @Nullable Publication publication;
     private Cancellable publishTimer = Cancellable.NONE;
+    private Cancellable windowWait = Cancellable.NONE;
     private Cancellable checkTimer = Cancellable.NONE;
     private Cancellable warningTimer = Cancellable.NONE;
     private boolean hasSaved;
@@ -103,7 +104,7 @@ final class Republisher {
         publishRecord();
     }
 
-    /** Like {@link #start}, for a router's record that no caller waits for. It is deferred while a service is off its schedule. */
+    /** Like {@link #start} without a caller. A service waits for the {@link PublishWindow}, and a router's record while a service is off its schedule. */
     void startAfterHostEvent(Publication newPublication) {
         setPublication(newPublication);
         publishSeparately();
@@ -130,8 +131,7 @@ final class Republisher {
         publication = null;
         services.removeRepublisher(this);
         dueTimeMillis = Long.MIN_VALUE;
-        publishTimer.cancel();
-        checkTimer.cancel();
+        cancelNextPublish();
         warningTimer.cancel();
         hasSaved = false;
         isFailing = false;
@@ -178,7 +178,7 @@ final class Republisher {
     private void publishSeparately() {
         long delayMillis = drawSeparationDelayMillis();
         if (delayMillis == 0) {
-            publishRecord();
+            publishInWindow();
         } else {
             checkTimer.cancel();
             schedulePublish(context.getMonotonicMillis() + delayMillis);
@@ -201,15 +201,41 @@ final class Republisher {
         return delayMillis;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A second start with equal arguments also replaces the publication.
-    private void publishRecord() {
+    private void cancelNextPublish() {
         publishTimer.cancel();
         checkTimer.cancel();
+        windowWait.cancel();
+    }
+
+    /** Starts a publish that is off its schedule, as those of all services may be after an event of their host. */
+    private void publishInWindow() {
+        if (recordType == RecordType.ROUTER) {
+            publishRecord();
+            return;
+        }
+        cancelNextPublish();
+        long nowMillis = context.getMonotonicMillis();
+        PublishWindow.Ticket waitingTicket = services.getWindow()
+                .submitOperation(
+                        nowMillis < lapseAtMillis ? lapseAtMillis - nowMillis : Long.MAX_VALUE,
+                        ticket -> publishRecord(result -> ticket.finishOperation(
+                                result.getServedRecord() == null && !(result instanceof OperationResult.Rejected))));
+        windowWait = waitingTicket::stopWaiting;
+    }
+
+    private void publishRecord() {
+        publishRecord(result -> {});
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A second start with equal arguments also replaces the publication.
+    private void publishRecord(Consumer<OperationResult> resultCallback) {
+        cancelNextPublish();
         deferredUntilMillis = Long.MIN_VALUE;
         Publication current = Objects.requireNonNull(publication);
         RecordBody body = current.bodySupplier().get();
         long callMillis = context.getMonotonicMillis();
         current.publishAction().accept(body, result -> {
+            resultCallback.accept(result);
             SavedVersion version = isRunning() && result.getServedRecord() != null
                     ? SavedVersion.create(context, result, body, callMillis)
                     : null;
@@ -241,7 +267,7 @@ final class Republisher {
 
     /** Only a verified clock tells the record's age. The listener gets a failure if there is none by {@code reportMillis}. */
     private void scheduleResumption(SavedVersion version, long reportMillis) {
-        checkTimer = context.schedule(CLOCK_POLL_INTERVAL_MILLIS, () -> {
+        checkTimer = context.schedule(services.getClockPollIntervalMillis(), () -> {
             PublicationListener listener = Objects.requireNonNull(publication).listener();
             if (context.environment().clock().isVerified()
                     && context.membership().findIncompatibility() == null) {
@@ -287,6 +313,8 @@ final class Republisher {
         long nowMillis = context.getMonotonicMillis();
         if (nowMillis - nextPublishMillis > MAX_TIMER_DELAY_MILLIS) {
             schedulePublish(nowMillis + drawResumedDelayMillis(version));
+        } else if (context.environment().clock().getPublishTimeMillis() > dueTimeMillis) {
+            publishInWindow();
         } else {
             publishRecord();
         }
@@ -342,7 +370,7 @@ final class Republisher {
             if (context.getMonotonicMillis() - nextPublishMillis > OperationGuard.CALL_TIMEOUT_MILLIS) {
                 publishSeparately();
             } else {
-                publishRecord();
+                publishInWindow();
             }
         });
     }
@@ -366,7 +394,7 @@ final class Republisher {
 
     private void checkSave(SavedVersion version, ClockState clockState) {
         if (version.isUnreadable()) {
-            publishRecord();
+            publishInWindow();
             return;
         }
         PublicationListener listener = Objects.requireNonNull(publication).listener();

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * owner's key. A missing or outdated row only makes the next publish earlier, so no call waits for these writes.
  */
 final class ScheduleStore {
-    /** Four times the services that a router may host. The row that was written longest ago is evicted. */
-    static final int MAX_ROW_COUNT = 1024;
+    /** Twice the services that a router may host. The row that was written longest ago is evicted. */
+    static final int MAX_ROW_COUNT = 2 * HostedServices.MAX_SERVICE_COUNT;
 
     private static final Storage.Table TABLE = Storage.Table.SCHEDULES;
     private static final int INDEX_BYTES = 2 * Long.BYTES;
@@ -82,6 +82,10 @@ final class ScheduleStore {
                             parameters.getMaxRetentionMillis(),
                             () -> List.copyOf(loadedIndexes).forEach(this::deleteRow));
         }
+    }
+
+    int getRowCount() {
+        return rows.size();
     }
 
     Slot getSlot(Identity owner) {

@@ -18,6 +18,12 @@ final class PublishPacer {
     /** The lag that would be a standing queue if it persisted. */
     private static final long MAX_FIRST_PUBLISH_LAG_MILLIS = 7;
 
+    /**
+     * A queue that follows this many starts may be their own, and is gone long before a grown delay ends. So the backoff begins again
+     * (journal/large-hosts.md).
+     */
+    private static final int MIN_BURST_START_COUNT = 8;
+
     private final Scheduler scheduler;
     private final Admission admission;
 
@@ -26,6 +32,7 @@ final class PublishPacer {
 
     private long startMillis = Long.MIN_VALUE;
     private long retryMillis = Long.MIN_VALUE;
+    private long startsSinceDeferralCount;
 
     PublishPacer(Environment environment, Admission admission) {
         this.admission = admission;
@@ -38,7 +45,7 @@ final class PublishPacer {
      * once after a restart and would fill every gap in the queue, so one late timer defers them (journal/cold-start.md).
      */
     long getStartMillis(long nowMillis, boolean isFirstPublish) {
-        if (nowMillis >= retryMillis + MAX_DELAY_MILLIS) {
+        if (nowMillis >= retryMillis + MAX_DELAY_MILLIS || startsSinceDeferralCount >= MIN_BURST_START_COUNT) {
             backoff.reset();
         }
         if (nowMillis >= retryMillis
@@ -46,6 +53,7 @@ final class PublishPacer {
                 && (admission.hasStandingQueue()
                         || (isFirstPublish && scheduler.getLagMillis() >= MAX_FIRST_PUBLISH_LAG_MILLIS))) {
             retryMillis = nowMillis + backoff.generateDelayMillis();
+            startsSinceDeferralCount = 0;
         }
         return Math.max(nowMillis, retryMillis);
     }
@@ -56,5 +64,6 @@ final class PublishPacer {
 
     void recordStart(long nowMillis) {
         startMillis = nowMillis;
+        startsSinceDeferralCount++;
     }
 }

@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 
 /** The output of a handler. */
-sealed interface ApiResponse permits CompleteResponse, StreamingResponse {
+sealed interface ApiResponse permits BatchResponse, CompleteResponse, StreamingResponse {
     /** Starts writing, on the channel's thread, and returns a future of the end of the response. */
     ChannelFuture writeTo(Channel channel);
 

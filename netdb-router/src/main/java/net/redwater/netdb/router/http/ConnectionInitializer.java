@@ -66,7 +66,8 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
                                 .setTrailersFactory(new BoundedHeadersFactory())),
                         new HttpServerKeepAliveHandler(),
                         new AnonymousBodyFilter(routes),
-                        new RequestAggregator(handler::deferContinue),
+                        new RequestAggregator(true, handler::deferContinue),
+                        new RequestAggregator(false, handler::deferContinue),
                         handler);
     }
 

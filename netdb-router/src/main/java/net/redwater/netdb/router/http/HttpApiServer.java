@@ -16,6 +16,9 @@ import org.slf4j.Logger;
 
 /** Serves one router over HTTP. It has its own thread, so that parsing requests never delays a datagram. */
 public final class HttpApiServer implements AutoCloseable {
+    /** The limit on the body of a batch. */
+    public static final int MAX_BATCH_BYTES = 16 << 20;
+
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
     private static final Logger LOG = AsyncLogger.getLogger(HttpApiServer.class);
 

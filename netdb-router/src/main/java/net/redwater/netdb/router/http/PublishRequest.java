@@ -23,6 +23,7 @@ import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.PublishResult;
+import net.redwater.netdb.router.ServiceRegistration;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import net.redwater.netdb.router.toml.Durations;
 
@@ -61,6 +62,10 @@ record PublishRequest(ServiceIdentity identity, ServiceRecord record, Optional<H
     static ServiceIdentity parseKey(byte[] body) {
         return ServiceKeyFile.parse(requireText(
                 requireObject(parseJson(body), "request body", List.of("key")).path("key"), "key"));
+    }
+
+    ServiceRegistration toRegistration() {
+        return new ServiceRegistration(identity, record, role, policy);
     }
 
     /** A saved result lists the entry points that had not expired at its publish time. */

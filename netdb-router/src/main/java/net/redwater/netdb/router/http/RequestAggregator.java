@@ -4,6 +4,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.function.BooleanSupplier;
@@ -19,9 +20,24 @@ final class RequestAggregator extends HttpObjectAggregator {
 
     private final BooleanSupplier continueDeferrer;
 
-    RequestAggregator(BooleanSupplier continueDeferrer) {
-        super(MAX_BODY_BYTES);
+    private final boolean collectsBatches;
+
+    /** Whether the arriving request is of this aggregator's kind. */
+    private boolean isCollecting;
+
+    /** An aggregator has one limit, so a connection has one for batches and one for all other requests. */
+    RequestAggregator(boolean collectsBatches, BooleanSupplier continueDeferrer) {
+        super(collectsBatches ? HttpApiServer.MAX_BATCH_BYTES : MAX_BODY_BYTES);
+        this.collectsBatches = collectsBatches;
         this.continueDeferrer = continueDeferrer;
+    }
+
+    @Override
+    public boolean acceptInboundMessage(Object message) throws Exception {
+        if (message instanceof HttpRequest request) {
+            isCollecting = request.uri().startsWith(BatchRoutes.PATH_PREFIX) == collectsBatches;
+        }
+        return isCollecting && super.acceptInboundMessage(message);
     }
 
     /**
@@ -46,6 +62,6 @@ final class RequestAggregator extends HttpObjectAggregator {
             context.pipeline().addFirst(new LingeringCloseHandler());
         }
         context.fireExceptionCaught(new ApiException(
-                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "request body exceeds " + MAX_BODY_BYTES + " bytes"));
+                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "request body exceeds " + maxContentLength() + " bytes"));
     }
 }

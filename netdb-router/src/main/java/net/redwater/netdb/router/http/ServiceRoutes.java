@@ -5,18 +5,21 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.router.CallTimeout;
+import net.redwater.netdb.router.Failure;
 import net.redwater.netdb.router.Publication;
 import net.redwater.netdb.router.PublicationObserver;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.RegisteredService;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.ServiceRegistry;
+import net.redwater.netdb.router.UnregisterResult;
 
 /** Continuous publishing: of a registered service until it is withdrawn, of a publication until its client disconnects. */
 record ServiceRoutes(Router router) {
@@ -26,6 +29,7 @@ record ServiceRoutes(Router router) {
         routes.addRoute(HttpMethod.DELETE, "/v1/services/*", this::removeService, "withdraw", "timeout");
         routes.addRoute(HttpMethod.POST, "/v1/withdrawals", this::withdrawRecord, "timeout");
         routes.addRoute(HttpMethod.POST, "/v1/publications", this::streamPublication, "resume");
+        new BatchRoutes(router.getServices()).addRoutes(routes);
     }
 
     private CompletableFuture<ApiResponse> registerService(ApiRequest request) {
@@ -80,18 +84,12 @@ record ServiceRoutes(Router router) {
     private CompletableFuture<ApiResponse> unregisterService(ServiceAddress address) {
         return router.getServices()
                 .unregisterWithoutWithdrawal(address)
-                .handle((registered, failure) -> {
-                    if (failure != null) {
-                        return ResultJson.encodeError(
-                                "UNAVAILABLE",
-                                String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
-                                        .getMessage()));
-                    }
-                    return registered
-                            ? ResultJson.encodeError(
-                                    "UNREGISTERED", "the record stays until it expires or another host replaces it")
-                            : encodeUnknownService();
-                })
+                .handle((registered, failure) -> encodeUnregistration(
+                        failure == null
+                                ? new UnregisterResult.Completed(registered)
+                                : new Failure.Unavailable(
+                                        String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
+                                                .getMessage()))))
                 .thenApply(ResultJson::toResponse);
     }
 
@@ -101,6 +99,22 @@ record ServiceRoutes(Router router) {
                 .thenApply(result -> ResultJson.toResponse(ResultJson.encodePublish(result, service.address(), null)));
     }
 
+    static ObjectNode encodeUnregistration(UnregisterResult result) {
+        if (result instanceof Failure failure) {
+            return ResultJson.encodeError("UNAVAILABLE", failure.message());
+        }
+        return ((UnregisterResult.Completed) result).wasRegistered()
+                ? ResultJson.encodeError(
+                        "UNREGISTERED", "the record stays until it expires or another host replaces it")
+                : encodeUnknownService();
+    }
+
+    static ObjectNode encodeWithdrawal(ServiceAddress address, Optional<PublishResult> withdrawal) {
+        return withdrawal
+                .map(result -> ResultJson.encodePublish(result, address, null))
+                .orElseGet(ServiceRoutes::encodeUnknownService);
+    }
+
     private static ObjectNode encodeUnknownService() {
         return ResultJson.encodeError("NOT_FOUND", "the service is not registered with this router");
     }
@@ -108,9 +122,7 @@ record ServiceRoutes(Router router) {
     private CompletableFuture<ApiResponse> withdrawService(ServiceAddress address, CallTimeout timeout) {
         return router.getServices()
                 .unregister(address, timeout)
-                .thenApply(withdrawal -> ResultJson.toResponse(withdrawal
-                        .map(result -> ResultJson.encodePublish(result, address, null))
-                        .orElseGet(ServiceRoutes::encodeUnknownService)));
+                .thenApply(withdrawal -> ResultJson.toResponse(encodeWithdrawal(address, withdrawal)));
     }
 
     private CompletableFuture<ApiResponse> streamPublication(ApiRequest request) {

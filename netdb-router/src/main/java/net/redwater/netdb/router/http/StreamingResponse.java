@@ -42,12 +42,16 @@ record StreamingResponse(Source source, CompletableFuture<?> end, boolean chunke
                 : new StreamingResponse(source, end, !version.equals(HttpVersion.HTTP_1_0));
     }
 
-    @Override
-    public ChannelFuture writeTo(Channel channel) {
+    static void writeHead(Channel channel, boolean chunked) {
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         ApiResponse.setCommonHeaders(response, CONTENT_TYPE);
         HttpUtil.setTransferEncodingChunked(response, chunked);
         channel.writeAndFlush(response);
+    }
+
+    @Override
+    public ChannelFuture writeTo(Channel channel) {
+        writeHead(channel, chunked);
         Runnable unsubscribe = source.subscribe(document -> writeLine(channel, document));
         end.thenRun(channel::close);
         return channel.closeFuture().addListener(closed -> unsubscribe.run());

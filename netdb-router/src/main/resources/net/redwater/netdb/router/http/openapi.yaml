@@ -148,6 +148,39 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/batches/register:
+    post:
+      operationId: registerBatch
+      summary: Register or update many services in one paced operation.
+      requestBody: { $ref: "#/components/requestBodies/Registrations" }
+      responses:
+        "200": { $ref: "#/components/responses/Batch" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
+  /v1/batches/withdraw:
+    post:
+      operationId: withdrawBatch
+      summary: Unregister many services and withdraw their records in one paced operation.
+      requestBody: { $ref: "#/components/requestBodies/Addresses" }
+      responses:
+        "200": { $ref: "#/components/responses/Batch" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
+  /v1/batches/unregister:
+    post:
+      operationId: unregisterBatch
+      summary: Unregister many services, and leave their records.
+      requestBody: { $ref: "#/components/requestBodies/Addresses" }
+      responses:
+        "200": { $ref: "#/components/responses/Batch" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
   /v1/floodfills:
     get:
       operationId: listFloodfills
@@ -478,8 +511,23 @@ components:
       content:
         application/json:
           schema: { $ref: "#/components/schemas/PublishRequest" }
+    Registrations:
+      description: One PublishRequest per line. Blank lines are skipped, and an invalid line refuses the whole batch.
+      required: true
+      content:
+        application/x-ndjson:
+          schema: { $ref: "#/components/schemas/PublishRequest" }
+    Addresses:
+      description: One address per line. Blank lines are skipped, and an invalid line refuses the whole batch.
+      required: true
+      content:
+        text/plain:
+          schema: { type: string }
 
   responses:
+    Batch:
+      description: One Result per line as each service's call ends, with line, completed_count and total_count. After a disconnection no further call starts.
+      content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Result" } } }
     Success:
       description: FOUND, SAVED, STANDBY, SUPERSEDED or UNREGISTERED.
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
@@ -496,7 +544,7 @@ components:
       description: There is no such record, registered service or open client identity.
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     BodyTooLarge:
-      description: The request body exceeds 32 KiB.
+      description: The request body exceeds 32 KiB, or 16 MiB for a batch.
       content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
     Busy:
       description: >-
@@ -597,6 +645,9 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         router: { $ref: "#/components/schemas/Router" }
         message: { type: string, description: Present unless FOUND or SAVED. }
+        line: { type: integer, minimum: 1, description: "In a batch, the line of the request that this result is for." }
+        completed_count: { type: integer, minimum: 1, description: "In a batch, the number of results so far." }
+        total_count: { type: integer, minimum: 1, description: "In a batch, the number of services." }
         retry_after_seconds: { type: integer, minimum: 1, description: Present if BUSY. }
         last_known:
           type: object

@@ -242,6 +242,47 @@ final class HttpApiServerTest {
     }
 
     @Test
+    void batchReportsEachLineAndEnds() throws Exception {
+        String otherKeyText = TestRequests.createKeyText();
+        String otherAddress = ServiceKeyFile.parse(otherKeyText).address().toString();
+        String padding = " ".repeat(RequestAggregator.MAX_BODY_BYTES);
+
+        List<JsonNode> results = api.callBatch(
+                "registerBatch",
+                "\uFEFF" + createBody(1) + "\r\n" + padding + "\r\n"
+                        + createBody(2).put("key", otherKeyText),
+                200);
+
+        assertThat(results)
+                .map(result -> result.get("line") + " " + result.get("status").asText() + " "
+                        + result.get("address").asText())
+                .containsExactlyInAnyOrder("1 SAVED " + address, "3 SAVED " + otherAddress);
+        assertThat(results)
+                .map(result -> result.get("completed_count") + "/" + result.get("total_count"))
+                .containsExactly("1/2", "2/2");
+        assertThat(api.callBatch("withdrawBatch", address + "\n" + address + "\n", 200))
+                .map(result -> result.get("line") + " " + result.get("status").asText())
+                .containsExactlyInAnyOrder("1 SAVED", "2 NOT_FOUND");
+        assertThat(api.callBatch("unregisterBatch", otherAddress, 200))
+                .map(result -> result.get("status").asText())
+                .containsExactly("UNREGISTERED");
+        assertThat(api.callBatch("withdrawBatch", "\n", 200)).isEmpty();
+        api.callOperation("lookupRecord", address, 404);
+        api.callOperation("lookupRecord", otherAddress, 200);
+    }
+
+    @Test
+    void invalidOrOversizedBatchChangesNothing() throws Exception {
+        assertThat(api.callBatch("registerBatch", createBody(1) + "\n{}\n", 400))
+                .map(result -> result.get("message").asText())
+                .containsExactly("line 2: key is missing, expected string");
+        api.callBatch("registerBatch", createBody(1) + " ".repeat(HttpApiServer.MAX_BATCH_BYTES), 413);
+
+        assertThat(router.getServices().list().join())
+                .noneMatch(registered -> registered.address().equals(service.address()));
+    }
+
+    @Test
     void everyOperationUnderV1RefusesWrongToken() throws Exception {
         ValidatingApiClient unauthorized = new ValidatingApiClient(server, "wrong-token");
         ApiDescription description = new ApiDescription();

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -86,6 +87,27 @@ final class ValidatingApiClient {
                     document);
             return document;
         }
+    }
+
+    /** Posts {@code body} as it is, and returns all documents of the response. */
+    List<JsonNode> callBatch(String operationId, String body, int expectedStatus) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        baseUri.resolve(description.getOperation(operationId).pathTemplate()))
+                .header("Authorization", "Bearer " + token)
+                .POST(BodyPublishers.ofString(body))
+                .build();
+        HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+        List<JsonNode> documents = new ObjectMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(response.body())
+                .readAll();
+        documents.forEach(document -> description.assertValidResponse(
+                operationId,
+                expectedStatus,
+                name -> response.headers().firstValue(name).orElse(null),
+                document));
+        return documents;
     }
 
     /** Fetches a path outside the description, without the token. */
