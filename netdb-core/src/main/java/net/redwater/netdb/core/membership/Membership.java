@@ -17,6 +17,7 @@ import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.admission.Enrollment;
 import net.redwater.netdb.core.membership.backup.BackupHolder;
 import net.redwater.netdb.core.membership.backup.BackupIssuer;
+import net.redwater.netdb.core.membership.eviction.AuditSuspects;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.membership.hotkey.HotKeyPush;
 import net.redwater.netdb.core.membership.hotkey.HotKeyRegistry;
@@ -50,6 +51,7 @@ import net.redwater.netdb.core.membership.state.SplitState;
 import net.redwater.netdb.core.membership.state.SystemClockHistory;
 import net.redwater.netdb.core.membership.state.TableTimeline;
 import net.redwater.netdb.core.overload.Admission;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.overload.RedundancyBudget;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
@@ -203,6 +205,11 @@ public final class Membership implements MembershipView, RequestHandler {
     /** Returns the entries of the table and of the upcoming members. */
     public Roster getRoster() {
         return local.getRoster();
+    }
+
+    /** Only for a router that has opted in. */
+    public AuditSuspects getAuditSuspects() {
+        return getOrCreateMaintainer().getAuditSuspects();
     }
 
     public DocumentService getDocuments() {
@@ -535,6 +542,8 @@ public final class Membership implements MembershipView, RequestHandler {
                 dispatchToMaintainer(request, active -> active.getGossip().handleAnnouncementsRequest(request, reader));
             case CHECK_LOSS -> dispatchToMaintainer(request, active -> active.handleLossCheck(request, reader));
             case CHECK_REMOVAL -> dispatchToMaintainer(request, active -> active.handleRemovalCheck(request, reader));
+            case CHECK_EVICTION -> dispatchToMaintainer(request, active -> active.handleEvictionCheck(request, reader));
+            case NOTIFY_CONVICTION -> dispatchToMaintainer(request, active -> active.handleConvictionNotice(request));
             case GET_AGE -> dispatchToMaintainer(request, active -> active.handleAgeQuery(request, reader));
             case GET_FORMER_MEMBERS ->
                 dispatchToMaintainer(request, active -> active.handleFormerMembersRequest(request, reader));
@@ -557,8 +566,18 @@ public final class Membership implements MembershipView, RequestHandler {
                 clockHistory.getTime(),
                 context.clock().getContinuousMillis(),
                 enrollment.getClaimedId(),
-                gossipChecksum);
+                gossipChecksum,
+                getCondition());
         request.reply(reply.encode(), null);
+    }
+
+    private ProbeReply.Condition getCondition() {
+        if (!isReadable()) {
+            return ProbeReply.Condition.NOT_READY;
+        }
+        return context.admission().mayStart(Priority.OPTIONAL)
+                ? ProbeReply.Condition.SERVING
+                : ProbeReply.Condition.OVERLOADED;
     }
 
     /** Returns whether this floodfill vouches for the member at {@code position} (R15). */

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.audit.Auditor;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.client.DirectoryClient;
@@ -77,10 +78,12 @@ public final class RouterNode {
     private final OwnRecord ownRecord;
     private final Presence presence;
     private final TunnelManager tunnelManager;
+    private final Auditor auditor;
     private final NetworkIdExchange networkIdExchange;
     private final Counter malformedDatagramCounter;
     private final Counter forbiddenSourceCounter;
     private final List<DirectoryClient> clients = new ArrayList<>();
+    private UnaryOperator<TunnelPool> auditPoolDecorator = UnaryOperator.identity();
 
     public RouterNode(
             Environment systemEnvironment,
@@ -175,6 +178,13 @@ public final class RouterNode {
                 exchange,
                 membership,
                 options.firstHopCount());
+        auditor = new Auditor(
+                environment.withRandomStream("audit"),
+                network,
+                routerKey.getPosition(),
+                membership,
+                () -> auditPoolDecorator.apply(tunnelManager.createPool(PoolKind.AUDIT)),
+                this::getStoredRecords);
         networkIdExchange =
                 new NetworkIdExchange(environment, identity.encryptionKeyPair().getPublicKey(), parameters.networkId());
         malformedDatagramCounter = environment
@@ -217,6 +227,13 @@ public final class RouterNode {
             presence.requestPublish();
         });
         presence.start();
+        auditor.start();
+    }
+
+    /** Wraps the pool of each audit in {@code decorator}, outside the earlier ones. For test networks. */
+    public void decorateAuditPools(UnaryOperator<TunnelPool> decorator) {
+        UnaryOperator<TunnelPool> inner = auditPoolDecorator;
+        auditPoolDecorator = pool -> decorator.apply(inner.apply(pool));
     }
 
     /** Runs {@code task} once, when this router has a table and before it acknowledges any record. Call it before {@link #start}. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import net.redwater.netdb.testbed.history.RemovalLog;
 
 /** When the floodfills of all hosts really dropped a silent member from their tables. */
@@ -43,6 +44,14 @@ final class ObservedRemovals {
                 ? Period.at(outage.fromMicros())
                 : periodsByOutage.computeIfAbsent(
                         new Outage(router.index(), outage), key -> computePeriod(router, outage.fromMicros()));
+    }
+
+    /** Returns the first time from {@code startMicros} on that {@code filter} accepts and at which a floodfill removed {@code router}, or {@link FaultInterval#NEVER}. */
+    long findFirstRemovalTime(RouterTimeline router, long startMicros, LongPredicate filter) {
+        return removalsByPosition.getOrDefault(router.position(), List.of()).stream()
+                .mapToLong(Removal::timeMicros)
+                .filter(timeMicros -> timeMicros >= startMicros && filter.test(timeMicros))
+                .reduce(FaultInterval.NEVER, Math::min);
     }
 
     private Period computePeriod(RouterTimeline router, long startMicros) {

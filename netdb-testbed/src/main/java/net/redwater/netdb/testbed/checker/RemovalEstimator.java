@@ -30,10 +30,19 @@ final class RemovalEstimator {
     /** A candidate is listed at most 60 s before its admission, and only within 60 s of its latest reply. */
     private static final long MAX_SILENCE_BEFORE_ADMISSION_MICROS = 120_000_000;
 
+    /** The greatest age of a failed audit on which a floodfill prepares an eviction, and the longest count. */
+    private static final long MAX_EVICTION_LAG_MICROS = 240_000_000;
+
+    /** No floodfill admits an evicted key for this long. */
+    private static final long BAN_MICROS = 3_600_000_000L;
+
     private final List<RouterTimeline> floodfills;
     private final AdmissionDelay readmissionDelay;
     private final SlotContention contention;
     private final ObservedRemovals observedRemovals;
+
+    /** No timeout bounds an eviction, so its recorded times count in a table of any size. */
+    private final ObservedRemovals observedEvictions;
 
     /** The periods, in order, in which a third of the floodfills are silent, so that removals may be blocked. */
     private final List<Period> massOutages = new ArrayList<>();
@@ -60,6 +69,9 @@ final class RemovalEstimator {
         contention = new SlotContention(floodfills.stream().flatMapToLong(this::streamEarliestAdmissions));
         observedRemovals = new ObservedRemovals(
                 floodfills, floodfills.size() > MAX_SMALL_TABLE_SIZE ? removalLog : new RemovalLog());
+        observedEvictions = floodfills.size() > MAX_SMALL_TABLE_SIZE
+                ? observedRemovals
+                : new ObservedRemovals(floodfills, removalLog);
         long[] bounds = floodfills.stream()
                 .flatMap(
                         floodfill -> Stream.concat(floodfill.listOutages().stream(), floodfill.listSilences().stream()))
@@ -133,7 +145,30 @@ final class RemovalEstimator {
                 }
             }
         }
+        addEviction(router, possible, certain);
         return new Removals(List.copyOf(possible), List.copyOf(certain));
+    }
+
+    /**
+     * Adds the recorded removal of a hostile floodfill that none of its {@code possible} removals explains. The eviction of an honest one
+     * is expected nowhere, so the saves that count in a table without it are violations.
+     */
+    private void addEviction(RouterTimeline router, List<Period> possible, List<Period> certain) {
+        for (Period hostility : FaultInterval.mergeFaults(router.faults(), FaultInterval.Kind::isHostile)) {
+            long startMicros = hostility.fromMicros() + FaultInterval.REMOVAL_TIMEOUT_MICROS;
+            long firstMicros = observedEvictions.findFirstRemovalTime(
+                    router, startMicros, timeMicros -> !Period.anyContains(possible, timeMicros));
+            if (firstMicros - MAX_EVICTION_LAG_MICROS < hostility.untilMicros() && firstMicros < FaultInterval.NEVER) {
+                long lastMicros = observedEvictions
+                        .findRemovalPeriod(router, Period.at(firstMicros))
+                        .untilMicros();
+                possible.add(new Period(firstMicros, FaultInterval.NEVER));
+                if (lastMicros + MAX_WRITE_LAG_MICROS < firstMicros + BAN_MICROS) {
+                    certain.add(new Period(lastMicros + MAX_WRITE_LAG_MICROS, firstMicros + BAN_MICROS));
+                }
+                return;
+            }
+        }
     }
 
     /** Returns when half of the floodfills fell silent, if they are at some time in the range, or {@link FaultInterval#NEVER}. */

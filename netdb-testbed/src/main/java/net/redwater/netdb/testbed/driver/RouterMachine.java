@@ -14,6 +14,7 @@ import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Storage;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.history.NodeObserver;
+import net.redwater.netdb.testbed.hostile.AuditMark;
 import net.redwater.netdb.testbed.hostile.Misbehavior;
 import net.redwater.netdb.testbed.network.AddressTable;
 import net.redwater.netdb.testbed.network.RouterLink;
@@ -104,6 +105,7 @@ public final class RouterMachine {
                 settings.identity(),
                 customizer.customizeOptions(settings.options()),
                 createInterceptors(environment, settings));
+        node.decorateAuditPools(AuditMark::markRequests);
         if (misbehavior != null) {
             misbehavior.setNode(node);
         }

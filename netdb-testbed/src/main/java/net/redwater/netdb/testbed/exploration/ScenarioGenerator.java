@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.exploration;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
@@ -35,7 +36,11 @@ public final class ScenarioGenerator {
         pattern = FaultPattern.fromSeed(seed);
         serviceKeyPercent = seed > FaultPattern.LAST_FIXED_SEED && (seed - 1) / 32 % 2 == 1 ? 50 : 0;
         boolean isExtended = seed > FaultPattern.LAST_COMMON_MODES_SEED;
-        hostileModes = isExtended ? List.of(MisbehaviorMode.values()) : MisbehaviorMode.getCommonModes();
+        hostileModes = isExtended
+                ? Stream.of(MisbehaviorMode.values())
+                        .filter(mode -> !mode.isEvasive())
+                        .toList()
+                : MisbehaviorMode.getCommonModes();
         hasOneSidedGrowth = isExtended && pattern == FaultPattern.GROWTH_DURING_PARTITION;
         boolean small = pattern == FaultPattern.SMALL_NETWORK || random.nextInt(8) == 0;
         floodfillCount = switch (pattern) {

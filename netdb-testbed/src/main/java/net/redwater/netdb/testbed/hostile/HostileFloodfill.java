@@ -58,7 +58,12 @@ final class HostileFloodfill {
 
     /** Serves one directory request. {@code mode} is null for honest service, and never {@code MIXED}. */
     void handleRequest(@Nullable MisbehaviorMode mode, IncomingRequest request, RequestHandler honestHandler) {
-        if (mode == MisbehaviorMode.INVALID_ATTACHMENT && isRead(RequestType.of(request.getPayload()))) {
+        if (mode != null && mode.isEvasive() && !AuditMark.isMarked(request)) {
+            handleRequest(
+                    mode == MisbehaviorMode.EVASIVE_DROP ? MisbehaviorMode.DROP : MisbehaviorMode.STALL,
+                    request,
+                    honestHandler);
+        } else if (mode == MisbehaviorMode.INVALID_ATTACHMENT && isRead(RequestType.of(request.getPayload()))) {
             offerInvalidAttachment(request);
         } else if (mode != null && !MisbehaviorMode.getCommonModes().contains(mode)) {
             handleRequest(null, request, honestHandler);

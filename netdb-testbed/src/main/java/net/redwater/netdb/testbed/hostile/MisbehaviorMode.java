@@ -30,7 +30,11 @@ public enum MisbehaviorMode {
     /** A floodfill votes for a false roster of the maximum size, and serves its pages slowly. A relay is honest. */
     FALSE_ROSTER,
     /** A floodfill stores router records of new keys that copy the contacts of the relays that it knows. A relay is honest. */
-    CLAIM_CONTACTS;
+    CLAIM_CONTACTS,
+    /** Like {@link #DROP}, but a floodfill serves audits, so it stays listed. A relay is honest. */
+    EVASIVE_DROP,
+    /** Like {@link #STALL}, but a floodfill serves audits, so it stays listed. A relay is honest. */
+    EVASIVE_STALL;
 
     private static final MisbehaviorMode[] CONCRETE_MODES =
             EnumSet.range(DROP, BUSY).toArray(MisbehaviorMode[]::new);
@@ -38,6 +42,11 @@ public enum MisbehaviorMode {
     /** Returns the modes that affect both directory requests and tunnel traffic. */
     public static List<MisbehaviorMode> getCommonModes() {
         return List.copyOf(EnumSet.range(DROP, MIXED));
+    }
+
+    /** Returns whether a floodfill in this mode passes every audit. */
+    public boolean isEvasive() {
+        return this == EVASIVE_DROP || this == EVASIVE_STALL;
     }
 
     /** Returns the delay of one request or datagram in mode {@link #STALL}. */

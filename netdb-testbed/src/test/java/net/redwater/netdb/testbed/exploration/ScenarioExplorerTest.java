@@ -52,6 +52,7 @@ class ScenarioExplorerTest {
                 .collect(Collectors.joining());
 
         assertThat(MisbehaviorMode.values())
+                .filteredOn(mode -> !mode.isEvasive())
                 .allMatch(mode -> scenarios.contains("mode = \"" + mode.name().toLowerCase(Locale.ROOT) + "\""));
     }
 

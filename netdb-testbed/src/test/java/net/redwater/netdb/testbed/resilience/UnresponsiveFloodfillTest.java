@@ -15,7 +15,7 @@ import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** 5% of the floodfills drop or stall requests, while they answer membership checks and so stay in every table. */
+/** 5% of the floodfills drop or stall requests, while they answer membership checks and audits, and so stay in every table. */
 class UnresponsiveFloodfillTest {
     private static final int FLOODFILL_COUNT = 100;
     private static final int FAULTY_COUNT = 5;
@@ -29,7 +29,7 @@ class UnresponsiveFloodfillTest {
             network.getRouters().subList(FLOODFILL_COUNT, FLOODFILL_COUNT + RELAY_COUNT);
 
     @ParameterizedTest
-    @EnumSource(names = {"DROP", "STALL"})
+    @EnumSource(names = {"EVASIVE_DROP", "EVASIVE_STALL"})
     void noLookupOrPublishFailsWithUpToFourOfTheClosestFaulty(MisbehaviorMode mode) {
         for (int keyIndex = 0; keyIndex < 3 * FAULTY_COUNT; keyIndex++) {
             ServiceIdentity service = network.createService();
@@ -47,7 +47,7 @@ class UnresponsiveFloodfillTest {
 
     /** Three of the closest are less than half of the group, so R6 allows no save. */
     @ParameterizedTest
-    @EnumSource(names = {"DROP", "STALL"})
+    @EnumSource(names = {"EVASIVE_DROP", "EVASIVE_STALL"})
     void noLookupFailsAndNoPublishIsSavedWithFiveOfTheClosestFaulty(MisbehaviorMode mode) {
         for (int keyIndex = 0; keyIndex < 3; keyIndex++) {
             ServiceIdentity service = network.createService();

@@ -18,14 +18,20 @@ public final class AdmissionPolicy {
     private final LocalRoster local;
     private final CandidateRegistry candidates;
     private final FormerMembers formerMembers;
+    private final EvictedMembers evictedMembers;
     private final Roster founders;
 
     public AdmissionPolicy(
-            MembershipContext context, LocalRoster local, CandidateRegistry candidates, FormerMembers formerMembers) {
+            MembershipContext context,
+            LocalRoster local,
+            CandidateRegistry candidates,
+            FormerMembers formerMembers,
+            EvictedMembers evictedMembers) {
         this.context = context;
         this.local = local;
         this.candidates = candidates;
         this.formerMembers = formerMembers;
+        this.evictedMembers = evictedMembers;
         founders = context.getFounders();
     }
 
@@ -33,6 +39,9 @@ public final class AdmissionPolicy {
     AdmissionVerdict evaluateMember(Member member) {
         Member listed = local.getRoster().findMember(member.getPosition());
         Member candidate = candidates.findMember(member.getPosition());
+        if (listed == null && evictedMembers.isBanned(member.getPosition())) {
+            return AdmissionVerdict.EVICTED;
+        }
         if (member.equals(candidate)) {
             return candidates.holdsSlot(member) ? AdmissionVerdict.ADMITTED : AdmissionVerdict.DEFERRED;
         }
@@ -79,7 +88,7 @@ public final class AdmissionPolicy {
                         formerMembers.findMember(position),
                         candidates.findMember(position))
                 .filter(Objects::nonNull)
-                .filter(known -> known.getKey().equals(routerKey))
+                .filter(known -> known.getKey().equals(routerKey) && !evictedMembers.hasLostAge(known))
                 .toList();
     }
 

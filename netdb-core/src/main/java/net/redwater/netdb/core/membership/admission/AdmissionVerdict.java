@@ -17,7 +17,9 @@ public enum AdmissionVerdict {
     /** Other candidates have won the slot of the activation, so a later one must be announced. */
     DEFERRED,
     /** The address prefix has its maximum of candidates or of members. */
-    PREFIX_FULL;
+    PREFIX_FULL,
+    /** The key was evicted within the last hour. */
+    EVICTED;
 
     private static final List<AdmissionVerdict> VALUES = List.of(values());
 

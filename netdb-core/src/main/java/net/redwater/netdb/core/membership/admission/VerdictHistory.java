@@ -13,8 +13,10 @@ final class VerdictHistory {
     private int probeCount;
     private int prefixRefusalCount;
     private int deferralCount;
+    private boolean evicted;
 
     void addVerdict(AdmissionVerdict verdict) {
+        evicted = verdict == AdmissionVerdict.EVICTED || (evicted && verdict == AdmissionVerdict.BUSY);
         switch (verdict) {
             case ADMITTED -> clear();
             case PROBING -> {
@@ -24,11 +26,12 @@ final class VerdictHistory {
             }
             case PREFIX_FULL -> prefixRefusalCount++;
             case DEFERRED -> deferralCount++;
-            case BUSY, UNKNOWN_AGE, INVALID -> {}
+            case BUSY, UNKNOWN_AGE, INVALID, EVICTED -> {}
         }
     }
 
     void clear() {
+        evicted = false;
         probeCount = 0;
         prefixRefusalCount = 0;
         deferralCount = 0;
@@ -42,6 +45,9 @@ final class VerdictHistory {
     /** Returns the limit for which the floodfills keep refusing this router, as a sentence for the operator. */
     @Nullable
     String findRefusalReason() {
+        if (evicted) {
+            return "Floodfills have evicted this router, because it did not serve their audits. Check its load and its firewall. It starts a new probation after an hour.";
+        }
         if (prefixRefusalCount >= MAX_REFUSAL_COUNT) {
             return "Floodfills do not admit this router, because its address prefix (IPv4 /16, IPv6 /32) has too many floodfills or candidates. It keeps retrying.";
         }

@@ -5,6 +5,7 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.membership.admission.AdmissionControl;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
+import net.redwater.netdb.core.membership.eviction.AuditSuspects;
 import net.redwater.netdb.core.membership.roster.Announcement;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
@@ -26,6 +27,7 @@ public final class GossipExchange {
     private final CandidateRegistry candidates;
     private final AdmissionControl admission;
     private final DepartureTracker departures;
+    private final AuditSuspects auditSuspects;
     private Gossip gossip = Gossip.EMPTY;
     private long checksum;
     private long ownMemberId;
@@ -34,11 +36,13 @@ public final class GossipExchange {
             MembershipContext context,
             CandidateRegistry candidates,
             AdmissionControl admission,
-            DepartureTracker departures) {
+            DepartureTracker departures,
+            AuditSuspects auditSuspects) {
         this.context = context;
         this.candidates = candidates;
         this.admission = admission;
         this.departures = departures;
+        this.auditSuspects = auditSuspects;
     }
 
     /** Sets what this floodfill tells its peers until the next call. */
@@ -60,6 +64,7 @@ public final class GossipExchange {
             Gossip received = bytes.length == 0 ? null : context.decodeOrNull(() -> Gossip.decode(bytes));
             if (received != null) {
                 departures.handleReports(received);
+                auditSuspects.handleReports(received.auditReports());
                 fetchAnnouncements(peer, received.memberIds());
             }
         });
@@ -69,7 +74,8 @@ public final class GossipExchange {
         Gossip share = new Gossip(
                 context.drawSample(gossip.memberIds(), Gossip.MAX_ITEM_COUNT),
                 gossip.departures(),
-                gossip.slotClockMillis());
+                gossip.slotClockMillis(),
+                context.drawSample(gossip.auditReports(), Gossip.MAX_AUDIT_REPORT_COUNT));
         request.reply(MembershipMessage.EMPTY_PAYLOAD, share.encode());
     }
 

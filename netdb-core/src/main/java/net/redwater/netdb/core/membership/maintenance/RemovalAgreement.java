@@ -204,6 +204,27 @@ final class RemovalAgreement {
         QuorumProbe.Questions questions = QuorumProbe.Questions.create(
                 MembershipMessage.CHECK_REMOVAL,
                 batch.stream().map(Member::getPosition).toList());
+        countConfirmations(
+                questions,
+                effort,
+                endMillis,
+                confirmed -> finishCount(
+                        queue,
+                        confirmed,
+                        effort == QuorumProbe.Effort.REPEATING
+                                        || (effort == QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF && confirmed.isEmpty())
+                                ? Failure.REFUSED
+                                : Failure.UNPROVED,
+                        endMillis));
+    }
+
+    /** Passes the indexes of the {@code questions} that over two thirds confirm by {@code endMillis} to {@code countListener}. */
+    void countConfirmations(
+            QuorumProbe.Questions questions,
+            QuorumProbe.Effort effort,
+            long endMillis,
+            Consumer<BitSet> countListener) {
+        FloodfillTable table = local.getTable();
         QuorumProbe.countInBothTables(
                 table,
                 tableReducer.apply(table),
@@ -220,14 +241,7 @@ final class RemovalAgreement {
                         .setEffort(effort)
                         .setRepeatMillis(effort == QuorumProbe.Effort.REPEATING ? 0 : getRepeatMillis(table))
                         .setDeadline(endMillis),
-                confirmed -> finishCount(
-                        queue,
-                        confirmed,
-                        effort == QuorumProbe.Effort.REPEATING
-                                        || (effort == QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF && confirmed.isEmpty())
-                                ? Failure.REFUSED
-                                : Failure.UNPROVED,
-                        endMillis));
+                countListener);
     }
 
     private void finishCount(CountQueue queue, BitSet confirmed, Failure failure, long endMillis) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.membership.maintenance;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.membership.eviction.EvictionRules;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
@@ -18,6 +19,8 @@ final class ReplicaLease {
     private static final long RENEWAL_INTERVAL_MILLIS = 20_000;
     private static final long MIN_RETRY_DELAY_MILLIS = 250;
 
+    private static final long NO_NOTICE = Long.MAX_VALUE / 2;
+
     private final MembershipContext context;
     private final LocalRoster local;
     private final PreparedRemovals preparedRemovals;
@@ -33,6 +36,11 @@ final class ReplicaLease {
     private long confirmedMillis = Long.MIN_VALUE / 2;
     private long endMillis = Long.MIN_VALUE;
 
+    /** The first and the latest notice of a conviction that no count has refuted, on the monotonic clock. */
+    private long firstNoticeMillis = NO_NOTICE;
+
+    private long latestNoticeMillis = Long.MIN_VALUE;
+
     ReplicaLease(
             MembershipContext context, LocalRoster local, PreparedRemovals preparedRemovals, Runnable refusalListener) {
         this.context = context;
@@ -42,7 +50,11 @@ final class ReplicaLease {
     }
 
     boolean mayAnswer() {
-        return !required || context.getMonotonicMillis() < endMillis;
+        long nowMillis = context.getMonotonicMillis();
+        return !required
+                || (nowMillis < endMillis
+                        && EvictionRules.mayServe(
+                                nowMillis, firstNoticeMillis, confirmedMillis, EvictionRules.NOTICE_MILLIS));
     }
 
     boolean mayAcknowledge() {
@@ -54,6 +66,17 @@ final class ReplicaLease {
         settledMillis = context.getMonotonicMillis() + SlotSchedule.MAX_REMOVAL_EVIDENCE_AGE_MILLIS;
         requireLease();
         scheduleCount(0);
+    }
+
+    /** Notes that a floodfill no longer vouches for this one, and may prepare its eviction (R20). False notices cost one count per renewal interval. */
+    void recordConviction() {
+        long nowMillis = context.getMonotonicMillis();
+        latestNoticeMillis = nowMillis;
+        firstNoticeMillis = Math.min(firstNoticeMillis, nowMillis);
+        if (!required) {
+            requireLease();
+            scheduleCount(Math.max(1, confirmedMillis + RENEWAL_INTERVAL_MILLIS - nowMillis));
+        }
     }
 
     /** {@code nowContinuous} is whether a removal that needs no silence is possible: of this floodfill, or of those that vouch for it. */
@@ -83,7 +106,7 @@ final class ReplicaLease {
         FloodfillTable remainingTable = preparedRemovals.getRemainingTable(table);
         long startMillis = context.getMonotonicMillis();
         if (local.getRoster().findMember(context.getOwnPosition()) == null) {
-            required = false;
+            releaseLease();
         } else if (!counting) {
             counting = true;
             QuorumProbe.countInBothTables(
@@ -114,10 +137,15 @@ final class ReplicaLease {
         endMillis = Math.max(endMillis, startMillis + SlotSchedule.MAX_VIEW_LAG_MILLIS);
         if (startMillis < settledMillis) {
             scheduleCount(settledMillis - context.getMonotonicMillis());
-        } else if (continuous) {
+        } else if (continuous || !EvictionRules.isNoticeRefuted(startMillis, latestNoticeMillis)) {
             scheduleCount(RENEWAL_INTERVAL_MILLIS);
         } else {
-            required = false;
+            releaseLease();
         }
+    }
+
+    private void releaseLease() {
+        required = false;
+        firstNoticeMillis = NO_NOTICE;
     }
 }

@@ -13,9 +13,12 @@ import net.redwater.netdb.core.membership.admission.AdmissionPolicy;
 import net.redwater.netdb.core.membership.admission.AdmissionVerdict;
 import net.redwater.netdb.core.membership.admission.CandidateRegistry;
 import net.redwater.netdb.core.membership.admission.Enrollment;
+import net.redwater.netdb.core.membership.admission.EvictedMembers;
 import net.redwater.netdb.core.membership.admission.FormerMemberDownload;
 import net.redwater.netdb.core.membership.admission.FormerMembers;
 import net.redwater.netdb.core.membership.backup.BackupHolder;
+import net.redwater.netdb.core.membership.eviction.AuditSuspects;
+import net.redwater.netdb.core.membership.eviction.EvictionAgreement;
 import net.redwater.netdb.core.membership.poll.RosterRefresher;
 import net.redwater.netdb.core.membership.probe.ProbeReply;
 import net.redwater.netdb.core.membership.probe.Prober;
@@ -28,6 +31,7 @@ import net.redwater.netdb.core.membership.roster.SlotSchedule;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MajorityLease;
 import net.redwater.netdb.core.membership.state.MembershipContext;
+import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.MembershipStore;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
 import net.redwater.netdb.core.membership.state.QueryBudget;
@@ -76,6 +80,9 @@ public final class RosterMaintainer {
     private final RemovalGuard guard;
     private final PreparedRemovals preparedRemovals;
     private final RemovalAgreement removalAgreement;
+    private final AuditSuspects auditSuspects;
+    private final EvictionAgreement evictionAgreement;
+    private final EvictedMembers evictedMembers;
     private final ReplicaLease replicaLease;
     private final LossAgreement lossAgreement;
     private final PartitionRecovery partitionRecovery;
@@ -123,6 +130,15 @@ public final class RosterMaintainer {
         contact = new ContactMonitor(context, local, prober, departures, preparedRemovals);
         removalAgreement = new RemovalAgreement(
                 context, local, preparedRemovals, departures, this::excludeReturnedMembers, this::removeMembers);
+        auditSuspects = new AuditSuspects(context, local, prober, departures::isSilent);
+        evictionAgreement = new EvictionAgreement(
+                context,
+                local,
+                preparedRemovals,
+                auditSuspects,
+                removalAgreement::countConfirmations,
+                this::applyRemovals);
+        evictedMembers = new EvictedMembers(context, store);
         replicaLease = new ReplicaLease(context, local, preparedRemovals, refresher::checkForChanges);
         lossAgreement =
                 new LossAgreement(context, departures::isUnreachable, this::isLost, this::excludeReturnedMembers);
@@ -131,8 +147,11 @@ public final class RosterMaintainer {
         formerMemberDownload = new FormerMemberDownload(context, local, formerMembers, enrollment);
         candidates = new CandidateRegistry(context, local, formerMembers, store, prober);
         admission = new AdmissionControl(
-                context, new AdmissionPolicy(context, local, candidates, formerMembers), candidates, prober);
-        gossip = new GossipExchange(context, candidates, admission, departures);
+                context,
+                new AdmissionPolicy(context, local, candidates, formerMembers, evictedMembers),
+                candidates,
+                prober);
+        gossip = new GossipExchange(context, candidates, admission, departures, auditSuspects);
         observedRoster = local.getRoster();
     }
 
@@ -140,6 +159,7 @@ public final class RosterMaintainer {
         guard.load();
         preparedRemovals.load();
         formerMembers.load();
+        evictedMembers.load();
         candidates.load();
     }
 
@@ -174,9 +194,9 @@ public final class RosterMaintainer {
         replicaLease.recordReturn();
     }
 
-    /** Returns whether this floodfill has prepared the removal of a member, or is cut off from a table that may have removed it since. */
+    /** Returns whether this floodfill has convicted a member or prepared its removal, or is cut off from a table that may have removed it since. */
     public boolean isRemovalSuspected(long position) {
-        return preparedRemovals.isPending(position) || local.isCutOff();
+        return preparedRemovals.isPending(position) || auditSuspects.isConvicted(position) || local.isCutOff();
     }
 
     /** Returns the subset of {@code table} in which the unreachable members may count, because they have completed removals alone (R15). */
@@ -190,7 +210,26 @@ public final class RosterMaintainer {
     }
 
     public void handleRemovalCheck(IncomingRequest request, ByteReader reader) {
-        QuorumProbe.sendReply(request, reader, preparedRemovals::isConfirmed);
+        QuorumProbe.sendReply(
+                request,
+                reader,
+                position -> preparedRemovals.isConfirmed(position)
+                        && (isSilent(position)
+                                || !auditSuspects.isConvicted(position)
+                                || local.getRoster().findMember(position) == null));
+    }
+
+    public void handleEvictionCheck(IncomingRequest request, ByteReader reader) {
+        QuorumProbe.sendReply(request, reader, evictionAgreement::isConfirmed);
+    }
+
+    public void handleConvictionNotice(IncomingRequest request) {
+        replicaLease.recordConviction();
+        request.reply(MembershipMessage.EMPTY_PAYLOAD, null);
+    }
+
+    public AuditSuspects getAuditSuspects() {
+        return auditSuspects;
     }
 
     public GossipExchange getGossip() {
@@ -292,6 +331,11 @@ public final class RosterMaintainer {
             Member previous = observedRoster.findMember(change.position());
             if (change.member() == null && previous != null) {
                 formerMembers.addMember(previous);
+                if (auditSuspects.wasEvicted(change.position())) {
+                    evictedMembers.addMember(previous);
+                }
+            } else if (change.member() != null) {
+                evictedMembers.handleListing(change.member());
             }
         }
         observedRoster = local.getRoster();
@@ -348,7 +392,9 @@ public final class RosterMaintainer {
         gossip.setGossip(new Gossip(
                 candidates.getRecentMemberIds(),
                 departures.getReports(Gossip.MAX_ITEM_COUNT),
-                context.getSlotClockMillis()));
+                context.getSlotClockMillis(),
+                auditSuspects.updateReports()));
+        evictionAgreement.prepareEvictions(guard.isOpen() && !guard.isHeld(), members.silentCount() + optedOutCount);
         // The counts of a large table ask the others anyway.
         indirectProber.handleTick(position -> guard.isOpen()
                 && (small
@@ -450,6 +496,8 @@ public final class RosterMaintainer {
                         local.getRoster(),
                         slotMillis,
                         local.isRecentlyConfirmed() && !refresher.isIsolated() && splitState.allowsAdmissions())
+                .stream()
+                .filter(this::mayList)
                 .forEach(member -> changes.add(RosterDelta.Change.createListing(member)));
         if (!changes.isEmpty()) {
             applyDelta(RosterDelta.of(changes));
@@ -459,6 +507,12 @@ public final class RosterMaintainer {
             // Publishers need this candidate's acknowledgments from its listing on, of which only a poll tells it.
             context.schedule(2 * TICK_INTERVAL_MILLIS, refresher::refreshWidely);
         }
+    }
+
+    /** An evicted member may have announced its return before this floodfill removed it. */
+    private boolean mayList(Member candidate) {
+        return candidate.hasSameTimes(local.getRoster().findMember(candidate.getPosition()))
+                || !(evictedMembers.hasLostAge(candidate) || auditSuspects.isConvicted(candidate.getPosition()));
     }
 
     /** A member that returns during the final probes is removed by some floodfills only. Its reply counts as the first of two polls. */
@@ -479,11 +533,17 @@ public final class RosterMaintainer {
         });
     }
 
-    private void removeMembers(List<Member> members) {
+    private void applyRemovals(List<Member> members) {
         if (!members.isEmpty()) {
             applyDelta(RosterDelta.of(members.stream()
                     .map(member -> RosterDelta.Change.createRemoval(member.getPosition()))
                     .toList()));
+        }
+    }
+
+    private void removeMembers(List<Member> members) {
+        if (!members.isEmpty()) {
+            applyRemovals(members);
             context.schedule(SlotSchedule.SLOT_MILLIS / 2, () -> verifyRemovals(members));
         }
     }
@@ -527,6 +587,7 @@ public final class RosterMaintainer {
         partitionRecovery.addLostMembers(lostMembers);
         removeMembers(lostMembers);
         removalAgreement.handleSlot(slotMillis, this::findRemovableMembers);
+        evictionAgreement.handleSlot(slotMillis);
         preparedRemovals.deleteCompletedRemovals(guard.isOpen() && !guard.isHeld());
         if (isDetectionComplete() && contact.reachesTwoThirdsOfRemainingVoters()) {
             removalAgreement.withdrawExpiredRemovals(!guard.isHeld());

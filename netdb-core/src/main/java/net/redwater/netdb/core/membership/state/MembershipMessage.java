@@ -23,7 +23,9 @@ public enum MembershipMessage {
     GET_AGE,
     GET_FORMER_MEMBERS,
     CHECK_REMOVAL,
-    REPORT_ROSTER_LOSS;
+    REPORT_ROSTER_LOSS,
+    NOTIFY_CONVICTION,
+    CHECK_EVICTION;
 
     public static final byte[] EMPTY_PAYLOAD = {};
 

@@ -16,6 +16,7 @@ public final class MembershipStore {
         OWN_ENTRY('o'),
         CANDIDATE('c'),
         FORMER_MEMBER('f'),
+        EVICTION('x'),
         CLOCK('t'),
         VERIFIED_TIME('v'),
         MAJORITY_CONTACT('m'),

@@ -158,6 +158,12 @@ public final class QueryBudget implements Channel {
         return submission;
     }
 
+    /** Counts {@code queryCount} queries that another channel sends. Returns false if requests wait, or if they would leave under half of the burst. */
+    public boolean tryAcquireIdleQueries(int queryCount) {
+        return selectQueue(false) == null
+                && recentQueries.addWithinCapacity(queryCount, BURST_COUNT / 2.0, getRunningMillis());
+    }
+
     public int countWaitingQueries(QueryClass queryClass) {
         ClassQueue queue = queues.get(queryClass);
         return queue == null ? 0 : queue.queryCount;

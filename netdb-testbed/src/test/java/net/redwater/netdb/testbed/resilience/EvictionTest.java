@@ -1,0 +1,192 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFoundByAll;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.node.RouterNode;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.tunnel.Tunnel;
+import net.redwater.netdb.testbed.driver.NodeCustomizer;
+import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Floodfills that answer probes and fail audits are evicted, and no others (R20). */
+class EvictionTest {
+    private static final int FLOODFILL_COUNT = 20;
+    private static final int RELAY_COUNT = 20;
+    private static final long MINUTE_MILLIS = 60_000;
+
+    /** As last relays of audits, they discard the replies of {@link #framedKey}. */
+    private final Set<RecordKey> hostileRelayKeys = new HashSet<>();
+
+    private RecordKey framedKey;
+    private SimulatedNetwork network;
+    private List<SimulatedRouter> floodfills;
+    private List<SimulatedRouter> relays;
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP", "STALL", "ACK_AND_DROP", "NOT_FOUND"})
+    void floodfillsThatDoNotServeAreReplaced(MisbehaviorMode mode) {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        List<SimulatedRouter> hostile = floodfills.subList(2, 4);
+        hostile.forEach(router -> router.getMisbehavior().setFloodfillMode(mode));
+
+        network.runUntil(() -> hostile.stream().allMatch(router -> countListings(router) == 0), 20 * MINUTE_MILLIS);
+
+        assertThat(relays.get(0).getNode().getMembership().getTable().size()).isEqualTo(FLOODFILL_COUNT - 2);
+        assertThat(getCount(floodfills.get(0), "membership_evictions")).isGreaterThanOrEqualTo(2);
+        network.advanceTime(MINUTE_MILLIS);
+        ServiceIdentity service = network.createService();
+        ServiceRecord body = network.createRecord();
+        assertSaved(relays.get(0), service, body);
+        assertFoundByAll(network, relays, service, body);
+    }
+
+    @Test
+    void floodfillThatAlwaysSaysBusyIsEvictedOnlyAfterTenMinutes() {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        SimulatedRouter busy = floodfills.get(3);
+        busy.getMisbehavior().setFloodfillMode(MisbehaviorMode.BUSY);
+
+        assertListedThroughout(busy, 11 * MINUTE_MILLIS);
+        network.runUntil(() -> countListings(busy) == 0, 15 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void evictedFounderIsBannedForAnHourAndThenStartsANewProbation() {
+        startNetwork(17, 16);
+        SimulatedRouter evicted = floodfills.get(3);
+        evicted.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP);
+        network.runUntil(() -> countListings(evicted) == 0, 10 * MINUTE_MILLIS);
+        long evictionMillis = network.getTimeMillis();
+        evicted.getMisbehavior().setFloodfillMode(null);
+        for (SimulatedRouter router : floodfills) {
+            router.crash();
+            router.start();
+            network.advanceTime(10_000);
+        }
+        assertThat(evicted.getNode().getMembership().findProblem()).contains("evicted");
+
+        RouterNode observer = floodfills.get(0).getNode();
+        network.runUntil(() -> !observer.getMembership().getCandidates().isEmpty(), 70 * MINUTE_MILLIS);
+
+        assertThat(countListings(evicted)).isZero();
+        assertThat(observer.getMembership().getCandidates().get(0).getOptInMillis())
+                .isGreaterThan(evictionMillis + 58 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void evasiveFloodfillStaysListed() {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        floodfills.get(3).getMisbehavior().setFloodfillMode(MisbehaviorMode.EVASIVE_DROP);
+
+        assertListedThroughout(floodfills.get(3), 6 * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17, 5, 2", "20, 20, 9"})
+    void minorityOfTheRelaysEvictsNoHonestFloodfill(int floodfillCount, int relayCount, int hostileCount) {
+        startNetwork(floodfillCount, relayCount);
+        SimulatedRouter honest = frameFloodfill(relays.subList(0, hostileCount));
+
+        assertListedThroughout(honest, 10 * MINUTE_MILLIS);
+        assertThat(floodfills.stream()
+                        .mapToLong(router -> getCount(router, "audit_queries"))
+                        .sum())
+                .isPositive();
+    }
+
+    @Test
+    void honestFloodfillThatAllRelaysFrameStopsServingBeforeAnyTableLacksIt() {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        SimulatedRouter honest = frameFloodfill(network.getRouters());
+
+        network.runUntil(() -> countListings(honest) < network.getRouters().size(), 10 * MINUTE_MILLIS);
+
+        assertThat(honest.getNode().getMembership().isReady()).isTrue();
+        assertThat(honest.getNode().getMembership().mayAnswer()).isFalse();
+        assertThat(honest.getNode().getMembership().isRemovalUnsettled()).isTrue();
+    }
+
+    @Test
+    void tableOfSixteenSendsNoAudit() {
+        startNetwork(16, 4);
+        network.advanceTime(3 * MINUTE_MILLIS);
+
+        assertThat(floodfills).allMatch(router -> getCount(router, "audit_queries") == 0);
+    }
+
+    private void startNetwork(int floodfillCount, int relayCount) {
+        network = SimulatedNetwork.builder()
+                .floodfillCount(floodfillCount)
+                .relayCount(relayCount)
+                .customizer(new NodeCustomizer() {
+                    @Override
+                    public void observeNode(int routerIndex, RouterNode node, LongSupplier clockMicros) {
+                        node.decorateAuditPools(
+                                pool -> new DecoratedTunnelPool(pool, EvictionTest.this::decorateTunnel));
+                    }
+                })
+                .start();
+        floodfills = network.getRouters().subList(0, floodfillCount);
+        relays = network.getRouters().subList(floodfillCount, floodfillCount + relayCount);
+    }
+
+    private SimulatedRouter frameFloodfill(List<SimulatedRouter> hostileRelays) {
+        hostileRelays.forEach(relay -> hostileRelayKeys.add(relay.getIdentity().key()));
+        framedKey = floodfills.get(3).getIdentity().key();
+        return floodfills.get(3);
+    }
+
+    private Channel decorateTunnel(Tunnel tunnel) {
+        if (!hostileRelayKeys.contains(tunnel.getRelayKeys().get(2))) {
+            return tunnel;
+        }
+        return (request, callback) -> tunnel.send(
+                request,
+                response -> callback.accept(new Response(
+                        response.replies().stream()
+                                .filter(reply -> !reply.floodfill().routerKey().equals(framedKey))
+                                .toList(),
+                        response.refusals(),
+                        response.relayBusy())));
+    }
+
+    private void assertListedThroughout(SimulatedRouter floodfill, long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5000) {
+            network.advanceTime(5000);
+            assertThat(countListings(floodfill))
+                    .as("tables after %d ms", elapsedMillis)
+                    .isEqualTo(network.getRouters().size());
+            assertThat(floodfill.getNode().getMembership().mayAnswer()).isTrue();
+        }
+    }
+
+    private long countListings(SimulatedRouter floodfill) {
+        return network.getRouters().stream()
+                .filter(router -> router.getNode()
+                        .getMembership()
+                        .getTable()
+                        .contains(floodfill.getIdentity().key()))
+                .count();
+    }
+
+    private static long getCount(SimulatedRouter router, String name) {
+        return router.getMetrics().getCounter(name, "").getValue();
+    }
+}
