@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.crypto;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -9,13 +10,18 @@ import java.security.spec.EncodedKeySpec;
 import java.util.Arrays;
 import java.util.Objects;
 import javax.crypto.KeyAgreement;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
 /** BoringSSL's Curve25519, through Conscrypt's JCA provider. Unlike Java code, it is fast from its first call. */
 final class ConscryptEngine implements Curve25519Engine {
     /** The u-coordinate 9 of RFC 7748, section 6.1. */
     private static final byte[] X25519_BASE_POINT = Arrays.copyOf(new byte[] {9}, CryptoSuite.KEY_BYTES);
+
+    /**
+     * Bytes 8 to 15 of each Ed25519 key that has small order or is not canonical: its y is 0 or 1, is at least p - 1, or is that of a point
+     * of order 8.
+     */
+    private static final long[] WEAK_KEY_WORDS = {0, -1, 0x45c3f489f2ef98f0L, 0xba3c0b760d10670fL};
 
     private final KeyFactory agreementKeyFactory;
     private final KeyAgreement agreement;
@@ -56,13 +62,18 @@ final class ConscryptEngine implements Curve25519Engine {
     }
 
     /**
-     * BoringSSL accepts any key, and checks the signature's encoding and the cofactorless equation, which implies the
-     * cofactored one. So its acceptance of a validated key is final, and its rejection is not.
+     * BoringSSL accepts any key on the curve, and checks the signature's encoding and the cofactorless equation, which implies the
+     * cofactored one. So its acceptance is final unless the key may be weak, and its rejection is not.
      */
     @Override
     public boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
-        return (Ed25519.validatePublicKeyPartial(publicKey, 0) && verifyCofactorless(publicKey, message, signature))
+        return (!mayBeWeakKey(publicKey) && verifyCofactorless(publicKey, message, signature))
                 || referenceEngine.verify(publicKey, message, signature);
+    }
+
+    private static boolean mayBeWeakKey(byte[] publicKey) {
+        long word = ByteBuffer.wrap(publicKey).getLong(Long.BYTES);
+        return Arrays.stream(WEAK_KEY_WORDS).anyMatch(weakWord -> weakWord == word);
     }
 
     boolean verifyCofactorless(byte[] publicKey, byte[] message, byte[] signature) {

@@ -7,10 +7,13 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router with Conscrypt must accept exactly the signatures that a router without it accepts. */
 class SignatureValidityTest {
@@ -48,6 +51,27 @@ class SignatureValidityTest {
         }
         // 2 keys of large order, 5 canonical commitments and 8 messages.
         assertThat(acceptedCount).isEqualTo(2 * 5 * 8);
+    }
+
+    /** The signature is the neutral point and 0. Its equation holds whenever the key's order divides the challenge. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+                "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc85",
+                "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+                "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa"
+            })
+    void rejectsKeysOfOrderEight(String encodedKey) {
+        byte[] publicKey = HexFormat.of().parseHex(encodedKey);
+        byte[] signature = Arrays.copyOf(new byte[] {1}, CryptoSuite.SIGNATURE_BYTES);
+        List<byte[]> messages = IntStream.range(0, 64).mapToObj(byte[]::new).toList();
+
+        assertThat(messages).noneMatch(message -> verifyWithBoth(publicKey, message, signature));
+        if (ConscryptProvider.INSTANCE != null) {
+            ConscryptEngine engine = new ConscryptEngine(ConscryptProvider.INSTANCE);
+            assertThat(messages).anyMatch(message -> engine.verifyCofactorless(publicKey, message, signature));
+        }
     }
 
     @Test
