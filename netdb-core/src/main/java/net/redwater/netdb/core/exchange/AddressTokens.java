@@ -40,7 +40,7 @@ final class AddressTokens {
     }
 
     private long computeToken(Endpoint source, long period) {
-        ByteWriter writer = new ByteWriter().writeLong(period);
+        ByteWriter writer = new ByteWriter(Long.BYTES + source.getByteCount()).writeLong(period);
         source.write(writer);
         return new ByteReader(environment.crypto().hmac(key, writer.toByteArray())).readLong();
     }

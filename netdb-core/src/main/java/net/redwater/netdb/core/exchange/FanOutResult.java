@@ -95,7 +95,11 @@ record FanOutResult(List<SealedReply> replies, List<Refusal> refusals, int pulle
         }
         List<SealedReply> includedReplies = replies.subList(0, replyCount);
         int attachmentMask = selectAttachments(includedReplies, freeBytes);
-        ByteWriter writer = new ByteWriter(512);
+        int attachmentBytes = 0;
+        for (SealedReply reply : includedReplies) {
+            attachmentBytes += (attachmentMask & (1 << reply.targetIndex())) == 0 ? 0 : reply.countAttachmentBytes();
+        }
+        ByteWriter writer = new ByteWriter(SealedRequest.MAX_RESPONSE_BYTES - freeBytes + attachmentBytes);
         for (SealedReply reply : includedReplies) {
             byte[] attachment = (attachmentMask & (1 << reply.targetIndex())) == 0 ? null : reply.attachment();
             writer.writeU8(reply.targetIndex()

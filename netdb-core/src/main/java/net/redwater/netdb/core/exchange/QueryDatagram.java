@@ -62,7 +62,7 @@ record QueryDatagram(
         boolean hasUpload = (flags & HAS_UPLOAD_FLAG) != 0;
         long nonce = reader.readLong();
         long token = hasUpload || (flags & PULL_FLAG) != 0 ? reader.readLong() : AddressTokens.NONE;
-        reader.readBytes(countPaddingBytes(flags, token));
+        reader.skip(countPaddingBytes(flags, token));
         byte[] maskedSecret = reader.readBytes(RequestCipher.SECRET_BYTES);
         byte[] upload = hasUpload ? reader.readSizedBytes() : null;
         byte[] sealedPayload = reader.readBytes(FanOutPlan.checkPayloadLength(reader.getRemaining()));

@@ -51,7 +51,7 @@ final class Uplink implements Transport {
     public void send(Endpoint destination, byte[] datagram) {
         long nowMillis = clock.getMonotonicMillis();
         int wireBytes = destination.getWireBytes(datagram.length);
-        double sendMillis = wireBytes / getBytesPerMilli();
+        double sendMillis = wireBytes / rate.getBytesPerMilli(nowMillis);
         if (!sentBacklog.addWithinCapacity(sendMillis, MAX_BACKLOG_MILLIS, nowMillis)) {
             droppedCounter.increment();
             return;

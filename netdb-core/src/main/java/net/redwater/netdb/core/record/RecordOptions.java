@@ -61,11 +61,20 @@ public final class RecordOptions {
     }
 
     private static byte[] encodeText(String text) {
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+        if (hasSurrogate(text) && !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
             throw new IllegalArgumentException(
                     "an option's name or value has an unpaired surrogate, expected valid Unicode text");
         }
         return text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static boolean hasSurrogate(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static String readText(ByteReader reader) {

@@ -62,7 +62,9 @@ public record Frame(
         List<Frame> frames = new ArrayList<>(fragmentCount);
         for (int index = 0; index < fragmentCount; index++) {
             int offset = index * MAX_PAYLOAD_BYTES;
-            byte[] payload = Arrays.copyOfRange(message, offset, Math.min(message.length, offset + MAX_PAYLOAD_BYTES));
+            byte[] payload = fragmentCount == 1
+                    ? message
+                    : Arrays.copyOfRange(message, offset, Math.min(message.length, offset + MAX_PAYLOAD_BYTES));
             frames.add(new Frame(
                     FrameType.MESSAGE,
                     messageId,
