@@ -13,8 +13,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import net.redwater.netdb.router.runtime.AsyncLogger;
+import net.redwater.netdb.router.runtime.SystemClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -196,11 +198,14 @@ final class GroupCommitWriter {
     }
 
     private void commitUntilClosed() {
+        CommitPacer pacer = new CommitPacer(SystemClock.INSTANCE.getMonotonicMillis());
         boolean finished = false;
         while (!finished) {
             Batch batch = takeBatch();
             completeBatch(batch);
             finished = batch.last();
+            LockSupport.parkNanos(
+                    TimeUnit.MILLISECONDS.toNanos(pacer.recordCommit(SystemClock.INSTANCE.getMonotonicMillis())));
         }
         if (!failedWrites.getWrites().isEmpty()) {
             LOG.error(
