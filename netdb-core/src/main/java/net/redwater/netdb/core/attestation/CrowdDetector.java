@@ -2,6 +2,7 @@ package net.redwater.netdb.core.attestation;
 
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 
@@ -20,6 +21,9 @@ public final class CrowdDetector {
     private static final int MAX_WINDOW_FACTOR = 4;
 
     private static final long BASELINE_MILLIS = 1000;
+
+    /** An overloaded router refuses most queries before they are counted, so the baseline is the peak of this time. */
+    private static final long PEAK_MILLIS = 30_000;
 
     /** A longer time without any query is no stall. */
     private static final long MAX_STALL_MILLIS = 5000;
@@ -42,8 +46,14 @@ public final class CrowdDetector {
         this.minQueryCount = minQueryCount;
     }
 
-    /** Counts a client's query for {@code routingKey}, and reports the key if its rate has just jumped. */
-    public void recordQuery(RoutingKey routingKey) {
+    /**
+     * Counts a client's query for {@code routingKey}, and reports the key if its rate has just jumped. Retries do not count: they jump when
+     * the replicas are slow, and the proxies of a crowd would add to their load.
+     */
+    public void recordQuery(RoutingKey routingKey, Priority priority) {
+        if (priority != Priority.FIRST_ATTEMPT) {
+            return;
+        }
         int nowMillis = (int) environment.clock().getMonotonicMillis();
         int keyHash = routingKey.hashCode();
         keyHashes[getIndex(queryCount)] = keyHash;
@@ -69,8 +79,23 @@ public final class CrowdDetector {
             return 0;
         }
         long stallMillis = Math.min(MAX_STALL_MILLIS, getTimeMillis(windowStart) - getTimeMillis(windowStart - 1));
-        return countQueries(keyHash, findStartSequence(windowStart, BASELINE_MILLIS), windowStart)
+        return findPeakCount(keyHash, findStartSequence(windowStart, PEAK_MILLIS), windowStart)
                 * (1 + 2.0 * stallMillis / BASELINE_MILLIS);
+    }
+
+    /** Returns the most queries of the key within any {@link #BASELINE_MILLIS} from {@code startSequence} to {@code endSequence}. */
+    private int findPeakCount(int keyHash, long startSequence, long endSequence) {
+        int peakCount = 0;
+        int count = 0;
+        long firstSequence = startSequence;
+        for (long sequence = startSequence; sequence < endSequence; sequence++) {
+            count += keyHashes[getIndex(sequence)] == keyHash ? 1 : 0;
+            for (; getTimeMillis(sequence) - getTimeMillis(firstSequence) > BASELINE_MILLIS; firstSequence++) {
+                count -= keyHashes[getIndex(firstSequence)] == keyHash ? 1 : 0;
+            }
+            peakCount = Math.max(peakCount, count);
+        }
+        return peakCount;
     }
 
     /** Returns the first query within {@code durationMillis} of the last one before {@code endSequence}. */

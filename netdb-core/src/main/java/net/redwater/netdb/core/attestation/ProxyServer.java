@@ -3,12 +3,13 @@ package net.redwater.netdb.core.attestation;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.MembershipView;
+import net.redwater.netdb.core.overload.Admission;
+import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -19,6 +20,7 @@ public final class ProxyServer implements RequestHandler {
     private static final int MAX_KEY_COUNT = 128;
 
     private final ProxyContext context;
+    private final Admission admission;
     private final CrowdDetector crowdDetector;
 
     /** Least recently queried first, so that queries for many cold keys do not displace a hot one. */
@@ -31,7 +33,8 @@ public final class ProxyServer implements RequestHandler {
             RecordKey routerKey,
             Channel directChannel,
             KeyCapacity capacity,
-            DoubleSupplier uplinkDelayMillis) {
+            LoadControl loadControl) {
+        admission = loadControl;
         crowdDetector = new CrowdDetector(environment, membership, CrowdDetector.PROXY_QUERY_COUNT);
         ProxyBudget budget = new ProxyBudget(environment.clock(), capacity);
         context = new ProxyContext(
@@ -41,16 +44,18 @@ public final class ProxyServer implements RequestHandler {
                 routerKey,
                 directChannel,
                 budget,
-                new AnswerQueue(environment, budget, uplinkDelayMillis),
+                new AnswerQueue(environment, budget, loadControl::getQueueDelayMillis),
                 ProxyCounters.registerCounters(environment.metrics()));
     }
 
     @Override
     public void handleRequest(IncomingRequest request) {
         ProxyQuery query = ProxyQuery.decode(request.getPayload());
-        crowdDetector.recordQuery(query.routingKey());
+        crowdDetector.recordQuery(query.routingKey(), request.getPriority());
         if (!context.membership().isReadable()) {
             request.refuse(new DirectoryReply.NotReady().encode());
+        } else if (isLoadedReplica(query.routingKey())) {
+            request.shedHotKeyQuery();
         } else if (request.requestAdmission(query.routingKey().suffix())) {
             batchers.computeIfAbsent(query.routingKey(), routingKey -> new KeyBatcher(context, routingKey))
                     .addQuery(request, query);
@@ -60,5 +65,15 @@ public final class ProxyServer implements RequestHandler {
                 iterator.remove();
             }
         }
+    }
+
+    /**
+     * Late lookups ask the replicas in case all proxies are faulty. If they are late because a replica is slow, serving them would keep
+     * it so: one costs it as many datagrams as three attestations, each of which serves a whole batch.
+     */
+    private boolean isLoadedReplica(RoutingKey routingKey) {
+        return admission.hasStandingQueue()
+                && context.membership().getTable().getReplicas(routingKey).getMembers().stream()
+                        .anyMatch(member -> member.routerKey().equals(context.routerKey()));
     }
 }

@@ -25,7 +25,7 @@ final class ProxiedLookup {
     /** The last relay cannot tell a lie from an answer, so after one it fetches this many. */
     private static final int RETRY_ANSWER_COUNT = 2;
 
-    private static final long ALL_RANKS_DELAY_MILLIS = 3000;
+    private static final long LATE_ORDER_DELAY_MILLIS = 3000;
     private static final long REPLICAS_DELAY_MILLIS = 4000;
     private static final int REPLICAS_TIMEOUT_MILLIS = 2500;
     private static final long MIN_TRANSFER_MILLIS = 550;
@@ -57,8 +57,8 @@ final class ProxiedLookup {
     private boolean invalidAnswerReceived;
     private boolean refused;
 
-    /** Whether the latest request drew its proxies from all ranks. */
-    private boolean usesAllRanks;
+    /** Whether the latest request drew its proxies from the late order. */
+    private boolean usesLateOrder;
 
     /** Whether a proxy has answered without attestations since the latest request. */
     private boolean batchFailed;
@@ -115,7 +115,7 @@ final class ProxiedLookup {
     /** Adds the valid attestations in {@code response} to the tally, until they suffice. */
     void handleResponse(Attempt attempt, Response response, ReplicaGroups groups) {
         SentRequest sent = Objects.requireNonNull(sentRequests.get(attempt));
-        refused = selector.recordResponse(response);
+        refused = selector.recordResponse(response, groups.getMembers());
         for (Response.Reply reply : response.replies()) {
             if (reply.attachment() != null && recordAnswer(attempt, sent, reply.attachment(), groups)) {
                 attestingProxies.add(reply.floodfill());
@@ -154,13 +154,14 @@ final class ProxiedLookup {
         // The key's other clients fill the batches of the first-ranked proxies, but those may be hostile.
         // After a failed batch, a proxy with few clients postpones its next ones, so only the first ranks may be asking
         // the replicas.
-        usesAllRanks = attempt.startMillis() - startMillis >= ALL_RANKS_DELAY_MILLIS && !(usesAllRanks && batchFailed);
+        usesLateOrder =
+                attempt.startMillis() - startMillis >= LATE_ORDER_DELAY_MILLIS && !(usesLateOrder && batchFailed);
         batchFailed = false;
         int requiredCount = Math.max(1, context.hotKeys().getAnswerCount(key) - attestingProxies.size());
         int answerCount = invalidAnswerReceived ? RETRY_ANSWER_COUNT : requiredCount;
         List<Contact> candidates = sentRequests.isEmpty()
                         && context.hotKeys().mayLastRelayChoose(key, attempt.tunnel())
-                        && !usesAllRanks
+                        && !usesLateOrder
                         && context.lane().hasSlack()
                 ? selector.selectCandidates(attempt, groups.getMembers(), referral.proxyCount())
                 : List.of();
@@ -176,15 +177,16 @@ final class ProxiedLookup {
         ProxySelector.Selection selection = selector.selectProxies(
                 attempt,
                 groups.getMembers(),
-                usesAllRanks ? Referral.MAX_PROXY_COUNT : referral.proxyCount(),
+                referral.proxyCount(),
+                usesLateOrder,
                 route.proxies(),
                 answerCount + (redundant ? 1 : 0));
         if (selection.primaries().isEmpty()) {
             return null;
         }
-        windowMillis = route.windowMillis() > 0 && !usesAllRanks
+        windowMillis = route.windowMillis() > 0 && !usesLateOrder
                 ? route.windowMillis()
-                : assumeWindowMillis(selection.range());
+                : assumeWindowMillis(usesLateOrder ? Referral.MAX_PROXY_COUNT : selection.range());
         int awaitedCount = Math.min(answerCount, selection.primaries().size());
         List<Request.Target> targets = selection.createTargets(addQuery(
                 attempt,

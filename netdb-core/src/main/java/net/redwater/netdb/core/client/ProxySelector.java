@@ -13,6 +13,7 @@ import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.QuorumPolicy;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -27,6 +28,9 @@ final class ProxySelector {
 
     /** In a larger crowd a redundant proxy would take bandwidth and processor time that others need. */
     static final int MAX_SMALL_CROWD_PROXY_COUNT = 64;
+
+    /** With half of the floodfills faulty, this many ranks of the late order still have 4 honest proxies in 99% of the periods. */
+    private static final int MIN_LATE_RANGE = 16;
 
     /** Two answers, a redundant proxy and a spare. */
     private static final int MIN_CANDIDATE_COUNT = 4;
@@ -68,14 +72,24 @@ final class ProxySelector {
 
     /** Returns the usable {@code knownProxies}, and draws more up to {@code primaryCount} while any are left to ask. */
     Selection selectProxies(
-            Attempt attempt, List<Contact> replicas, int proxyCount, List<Contact> knownProxies, int primaryCount) {
-        int range = (int)
-                Math.min(Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, askedProxies.size() + primaryCount));
-        List<Contact> ranking = ProxyRanking.findProxies(
-                context.membership().getTable(),
-                routingKey,
-                replicas,
-                Math.min(Referral.MAX_PROXY_COUNT, range * OVERFLOW_FACTOR));
+            Attempt attempt,
+            List<Contact> replicas,
+            int proxyCount,
+            boolean usesLateOrder,
+            List<Contact> knownProxies,
+            int primaryCount) {
+        int minRange = Math.max(askedProxies.size() + primaryCount, usesLateOrder ? MIN_LATE_RANGE : 0);
+        int range = (int) Math.min(Referral.MAX_PROXY_COUNT, Math.max(proxyCount * widening, minRange));
+        int rankCount = Math.min(Referral.MAX_PROXY_COUNT, range * OVERFLOW_FACTOR);
+        FloodfillTable table = context.membership().getTable();
+        List<Contact> ranking = usesLateOrder
+                ? ProxyRanking.findLateProxies(
+                        table,
+                        routingKey,
+                        replicas,
+                        context.environment().clock().getWallTimeMillis(),
+                        rankCount)
+                : ProxyRanking.findProxies(table, routingKey, replicas, rankCount);
         List<Contact> selected = new ArrayList<>();
         Predicate<Contact> isEligible = proxy -> !selected.contains(proxy) && isUnasked(attempt, proxy);
         List<Contact> tolerated = getPrefix(ranking, (int) (range * COUNT_TOLERANCE));
@@ -126,17 +140,23 @@ final class ProxySelector {
         return replicas;
     }
 
-    /** Excludes the spares that were asked from later attempts, widens the range for each BUSY, and returns whether any was. */
-    boolean recordResponse(Response response) {
-        int busyCount = response.refusals().size();
+    /**
+     * Excludes the spares that were asked from later attempts, and returns whether any target was BUSY. Each such proxy widens the range,
+     * unless it is one of the {@code replicas}, to whose load more proxies would add.
+     */
+    boolean recordResponse(Response response, List<Contact> replicas) {
+        List<Contact> busyTargets = new ArrayList<>();
+        response.refusals().forEach(refusal -> busyTargets.add(refusal.floodfill()));
         for (Response.Reply reply : response.replies()) {
             askedProxies.add(reply.floodfill());
             if (reply.attachment() == null && DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.Busy) {
-                busyCount++;
+                busyTargets.add(reply.floodfill());
             }
         }
-        widening *= Math.pow(WIDENING_PER_BUSY, busyCount);
-        return busyCount > 0;
+        widening *= Math.pow(WIDENING_PER_BUSY, (double) busyTargets.stream()
+                .filter(target -> !replicas.contains(target))
+                .count());
+        return !busyTargets.isEmpty();
     }
 
     private boolean isUnasked(Attempt attempt, Contact proxy) {

@@ -2,6 +2,7 @@ package net.redwater.netdb.core.exchange;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.Extensions;
@@ -22,6 +23,9 @@ public interface IncomingRequest {
 
     /** Returns the plaintext, starting with its request type byte. */
     byte[] getPayload();
+
+    /** Returns the priority that the sender claims. */
+    Priority getPriority();
 
     /** Returns the fields that came with the payload. */
     Extensions getExtensions();

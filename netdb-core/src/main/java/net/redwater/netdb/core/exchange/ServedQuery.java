@@ -104,6 +104,11 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
+    public Priority getPriority() {
+        return query.priority();
+    }
+
+    @Override
     public Extensions getExtensions() {
         return plaintext.extensions();
     }

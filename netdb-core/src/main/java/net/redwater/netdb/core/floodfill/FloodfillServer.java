@@ -220,14 +220,7 @@ public final class FloodfillServer implements RequestHandler {
                         crowdDetector),
                 new RetirementServer(
                         environment, membership, directChannel, loadControl, placement, store, retirements),
-                new ProxyServer(
-                        environment,
-                        network,
-                        membership,
-                        identity.key(),
-                        directChannel,
-                        capacity,
-                        loadControl::getQueueDelayMillis),
+                new ProxyServer(environment, network, membership, identity.key(), directChannel, capacity, loadControl),
                 new StoreHandler(
                         environment,
                         loadControl,

@@ -61,7 +61,7 @@ final class LookupHandler {
 
     void handleLookup(IncomingRequest request) {
         LookupQuery query = LookupQuery.decode(request.getPayload());
-        crowdDetector.recordQuery(query.routingKey());
+        crowdDetector.recordQuery(query.routingKey(), request.getPriority());
         SignedRecord record = findRecord(request, query.routingKey());
         Referral referral = referralPolicy.recordLookup(query.routingKey(), record);
         if (referralPolicy.shouldShedLookup(query.routingKey())) {

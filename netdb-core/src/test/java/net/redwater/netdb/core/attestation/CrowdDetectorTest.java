@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.routing.Contact;
@@ -58,8 +59,8 @@ class CrowdDetectorTest {
         recordQueries(500, 2);
         assertThat(reportedKeys).isEmpty();
 
-        network.getScheduler().advanceTime(2000);
-        detector.recordQuery(new RoutingKey(2, 1));
+        network.getScheduler().advanceTime(31_000);
+        detector.recordQuery(new RoutingKey(2, 1), Priority.FIRST_ATTEMPT);
         network.getScheduler().advanceTime(2000);
         network.getScheduler().setLagMillis(100);
         recordQueries(32, 3);
@@ -77,16 +78,36 @@ class CrowdDetectorTest {
         assertThat(reportedKeys).containsExactly(KEY);
     }
 
+    /** The router refuses 19 of 20 queries for 10 s, before the detector sees them. */
+    @Test
+    void steadyQueriesAfterAnOverloadAreNoCrowd() {
+        recordQueries(300, 4);
+        network.getScheduler().setLagMillis(100);
+        recordQueries(125, 80);
+
+        recordQueries(300, 4);
+
+        assertThat(reportedKeys).isEmpty();
+    }
+
+    @Test
+    void retriesAreNoCrowd() {
+        IntStream.range(0, 3000).forEach(index -> detector.recordQuery(KEY, Priority.RETRY));
+
+        assertThat(reportedKeys).isEmpty();
+    }
+
     @Test
     void burstOfDifferentKeysIsNoCrowd() {
-        IntStream.range(0, 3000).forEach(index -> detector.recordQuery(new RoutingKey(index % 100, 1)));
+        IntStream.range(0, 3000)
+                .forEach(index -> detector.recordQuery(new RoutingKey(index % 100, 1), Priority.FIRST_ATTEMPT));
 
         assertThat(reportedKeys).isEmpty();
     }
 
     private void recordQueries(int count, long intervalMillis) {
         for (int index = 0; index < count; index++) {
-            detector.recordQuery(KEY);
+            detector.recordQuery(KEY, Priority.FIRST_ATTEMPT);
             network.getScheduler().advanceTime(intervalMillis);
         }
     }

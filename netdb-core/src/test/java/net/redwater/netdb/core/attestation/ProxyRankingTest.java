@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
@@ -30,6 +31,22 @@ class ProxyRankingTest {
 
         assertThat(proxies).hasSize(90 - replicas.size()).doesNotContainAnyElementsOf(replicas);
         assertThat(proxies.subList(0, 30 - 8)).allMatch(proxy -> table.isSenior(proxy.getPosition()));
+    }
+
+    @Test
+    void lateOrderPermutesAllRanksAndChangesEveryMinute() {
+        List<Contact> lateProxies = ProxyRanking.findLateProxies(table, KEY, replicas, 60_000, 100);
+
+        assertThat(lateProxies)
+                .containsExactlyInAnyOrderElementsOf(ProxyRanking.findProxies(table, KEY, replicas, 100))
+                .startsWith(ProxyRanking.findLateProxies(table, KEY, replicas, 119_999, 16)
+                        .toArray(Contact[]::new));
+        assertThat(IntStream.range(0, 60)
+                        .mapToObj(minute -> ProxyRanking.findLateProxies(table, KEY, replicas, minute * 60_000L, 16))
+                        .flatMap(List::stream)
+                        .distinct())
+                .as("proxies that have been among the first 16 within an hour")
+                .hasSameSizeAs(lateProxies);
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyRanking;
+import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.Contact;
@@ -78,6 +80,30 @@ class ProxyBackoffTest extends ProxyTestBase {
         assertThat((double) lateProxies.stream().filter(firstRanks::contains).count() / lateProxies.size())
                 .as("fraction of the late queries that go to the first 24 of about 120 ranks")
                 .isBetween(0.3, 0.7);
+    }
+
+    /** Each further proxy would send its own batches to the replicas (bug 691). */
+    @Test
+    void lateLookupsShareFewProxiesAlsoIfTheReplicasRefuse() {
+        referral = new Referral(4, 100);
+        keepKeyHot();
+        List<DirectoryClient> readers = IntStream.range(0, 60)
+                .mapToObj(index -> createClient("reader " + index))
+                .toList();
+        readers.forEach(this::lookup);
+        overrideHandlers(replicas, RequestType.PROXY, IncomingRequest::shedHotKeyQuery);
+        overrideHandlers(replicas, RequestType.ATTEST, request -> {});
+        fixture.advanceTime(60_000 - fixture.getWallMillis() % 60_000);
+
+        for (DirectoryClient reader : readers) {
+            reader.lookup(fixture.records.service.address(), result -> {});
+            fixture.advanceTime(100);
+        }
+        fixture.advanceTime(10_000);
+
+        assertThat(proxies.stream().filter(proxy -> proxy.host.getCounterValue("proxy_batches") > 0))
+                .as("proxies that have sent a batch, of %d", proxies.size())
+                .hasSizeBetween(16, 64);
     }
 
     private List<Response> sendQueries(int queryCount, long intervalMillis) {

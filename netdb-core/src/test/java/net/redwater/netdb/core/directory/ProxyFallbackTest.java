@@ -8,6 +8,7 @@ import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testing.FailureRate;
@@ -54,6 +55,24 @@ class ProxyFallbackTest extends ProxyTestBase {
 
         for (int index = 0; index < 6; index++) {
             assertThat(countDirectQueries(() -> assertFound(lookup(client), 1))).isZero();
+        }
+    }
+
+    @Test
+    void replicaWithAStandingQueueRefusesToBeItsKeysProxy() {
+        fixture.network.getScheduler().setLagMillis(20);
+        fixture.<Response>awaitResult(callback -> sendProxyQuery(replicas.get(0), fixture.routingKey, callback));
+        fixture.advanceTime(500);
+
+        Response ofReplica =
+                fixture.awaitResult(callback -> sendProxyQuery(replicas.get(0), fixture.routingKey, callback));
+
+        assertThat(ofReplica.refusals()).hasSize(1);
+        assertThat(ofReplica.replies()).isEmpty();
+        for (int index = 0; index < 3; index++) {
+            Response ofProxy = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+            assertThat(ofProxy.replies()).hasSize(1);
+            fixture.advanceTime(500);
         }
     }
 

@@ -2,6 +2,7 @@ package net.redwater.netdb.testbed.hostile;
 
 import java.util.function.Consumer;
 import net.redwater.netdb.core.exchange.IncomingRequest;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.Extensions;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ public abstract class ForwardingRequest implements IncomingRequest {
     @Override
     public byte[] getPayload() {
         return delegate.getPayload();
+    }
+
+    @Override
+    public Priority getPriority() {
+        return delegate.getPriority();
     }
 
     @Override
