@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordHeader;
@@ -90,15 +91,20 @@ final class CatchUp {
             long endMillis = getExpiryMillis(
                     gap, Math.max(parameters.getMaxRetentionMillis(), parameters.getFenceRetentionMillis()));
             if (nowMillis < endMillis && !evaluator.isClosed(gap, gap.region(), nowMillis)) {
-                openGaps.add(gap.withAwaitedPositions(evaluator.findInheritedPositions(gap)));
+                long overdueMillis = gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
+                // No accurate clock gives a fresh term earlier. By then every peer that runs has been copied too.
+                long repairMillis = overdueMillis + 2 * parameters.maxClockSkewMillis();
+                openGaps.add(gap.withAwaitedPositions(evaluator.findInheritedPositions(gap))
+                        .withRepairable(
+                                gap.isRepairable() || (nowMillis >= repairMillis && evaluator.hasRepairRead(gap))));
                 evaluator
                         .findNeededPositions(gap)
                         .forEach(position -> neededStartTimes
                                 .computeIfAbsent(position, unused -> new TreeSet<>())
                                 .add(gap.startMillis()));
-                long overdueMillis = gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
-                nextGapEvaluationMillis =
-                        Math.min(nextGapEvaluationMillis, nowMillis < overdueMillis ? overdueMillis : endMillis);
+                nextGapEvaluationMillis = LongStream.of(overdueMillis, repairMillis, endMillis)
+                        .filter(dueMillis -> nowMillis < dueMillis)
+                        .reduce(nextGapEvaluationMillis, Math::min);
             } else if ((gap.isRestart() && (evaluator.isNetworkRestart() || !evaluator.hasReadyQuorum(gap)))
                     || evaluator.dependsOnProvisionalPeers(gap)) {
                 // The restarts may have been rollbacks, also those of the replicas that are ready by now. Only the
@@ -142,13 +148,29 @@ final class CatchUp {
         if (record.getHeader().type() != RecordType.SERVICE) {
             return isKeyRecovered(gap, routingKey, record);
         }
-        long nowMillis = clock.getMonotonicMillis();
-        long maxClockTermAtGap =
-                clock.getWallTimeMillis() - (nowMillis - gap.startMillis()) + 2 * parameters.maxClockSkewMillis();
-        return nowMillis >= getExpiryMillis(gap, parameters.getFenceRetentionMillis())
+        return clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getFenceRetentionMillis())
+                || isRepairTerm(gap, record.getHeader())
                 || (hasRetentionPassed(gap, RecordType.SERVICE)
-                        && TermRules.isClaimedAfterGap(record.getHeader().rank(), maxClockTermAtGap))
+                        && TermRules.isClaimedAfterGap(record.getHeader().rank(), computeMaxClockTerm(gap)))
                 || isKeyRecovered(gap, routingKey, null);
+    }
+
+    /** Returns whether an answer with {@code record} counts in spite of {@code gap}, because its service has repaired the key (T11). */
+    boolean isRepairedBy(Gap gap, @Nullable SignedRecord record) {
+        return record != null && !record.isClaim() && isRepairTerm(gap, record.getHeader());
+    }
+
+    private boolean isRepairTerm(Gap gap, RecordHeader header) {
+        return gap.isRepairable()
+                && header.type() == RecordType.SERVICE
+                && TermRules.isRepairTerm(header.rank(), header.publishTimeMillis(), computeMaxClockTerm(gap))
+                && !mayClockVersionsHaveFallen();
+    }
+
+    /** Returns the highest term number that a tolerated clock gave when {@code gap} opened. */
+    private long computeMaxClockTerm(Gap gap) {
+        long ageMillis = clock.getMonotonicMillis() - gap.startMillis();
+        return clock.getWallTimeMillis() - ageMillis + 2 * parameters.maxClockSkewMillis();
     }
 
     /** Returns whether {@code gap} is closed for lookups of one key, under which {@code record} is held. */

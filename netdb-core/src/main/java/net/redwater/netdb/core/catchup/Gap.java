@@ -23,6 +23,7 @@ import net.redwater.netdb.core.wire.MalformedMessageException;
  *     that start later are evidence.
  * @param sources the groups that can be read, the current ones last; empty if the region has too many different groups
  * @param awaitedPositions further floodfills that may hold a version which no member of {@code sources} has
+ * @param isRepairable whether the replica has copied a repair read (T11). That is not stored, since a restart opens another gap.
  */
 record Gap(
         KeyRegion region,
@@ -31,7 +32,8 @@ record Gap(
         Cause cause,
         long startMillis,
         List<ReplicaGroups> sources,
-        Set<Long> awaitedPositions) {
+        Set<Long> awaitedPositions,
+        boolean isRepairable) {
     static final int MAX_AWAITED_COUNT = 32;
 
     private static final int MAX_SOURCE_COUNT = 4;
@@ -59,7 +61,8 @@ record Gap(
                 (flags & NO_RECORDS_FLAG) == 0 ? Cause.TABLE_CHANGE : Cause.NO_RECORDS,
                 nowMillis - reader.readLong(),
                 reader.readList(() -> new ReplicaGroups(readGroup(reader, contacts), readGroup(reader, contacts))),
-                new LinkedHashSet<>(reader.readList(reader::readLong)));
+                new LinkedHashSet<>(reader.readList(reader::readLong)),
+                false);
     }
 
     /** {@code suspendedMillis} is deducted from the age, because a shared clock step looks like a suspend. */
@@ -78,7 +81,11 @@ record Gap(
     }
 
     Gap withCause(Cause newCause) {
-        return new Gap(region, groupMask, maxGroupSize, newCause, startMillis, sources, awaitedPositions);
+        return new Gap(region, groupMask, maxGroupSize, newCause, startMillis, sources, awaitedPositions, isRepairable);
+    }
+
+    Gap withRepairable(boolean newRepairable) {
+        return new Gap(region, groupMask, maxGroupSize, cause, startMillis, sources, awaitedPositions, newRepairable);
     }
 
     boolean isRestart() {
@@ -94,7 +101,15 @@ record Gap(
         newSources.add(groups);
         List<Long> droppedPositions =
                 newSources.size() > MAX_SOURCE_COUNT ? getPositions(newSources.remove(1)) : List.of();
-        return new Gap(subregion, groupMask, maxGroupSize, cause, startMillis, newSources, awaitedPositions)
+        return new Gap(
+                        subregion,
+                        groupMask,
+                        maxGroupSize,
+                        cause,
+                        startMillis,
+                        newSources,
+                        awaitedPositions,
+                        isRepairable)
                 .withAwaitedPositions(droppedPositions);
     }
 
@@ -104,12 +119,12 @@ record Gap(
                 .limit(MAX_AWAITED_COUNT)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         assert merged.containsAll(awaitedPositions);
-        return new Gap(region, groupMask, maxGroupSize, cause, startMillis, sources, merged);
+        return new Gap(region, groupMask, maxGroupSize, cause, startMillis, sources, merged, isRepairable);
     }
 
     /** Returns a gap over {@code subregion} that no read can close, so that it lasts for the retention. */
     Gap withoutSources(KeyRegion subregion) {
-        return new Gap(subregion, groupMask, maxGroupSize, cause, startMillis, List.of(), Set.of());
+        return new Gap(subregion, groupMask, maxGroupSize, cause, startMillis, List.of(), Set.of(), false);
     }
 
     Stream<Contact> getMembers() {

@@ -43,6 +43,13 @@ record GapEvaluator(
         return hasReadyQuorum(gap, Set.of());
     }
 
+    /** Returns whether the ready replicas that have been copied meet every wide save (T11). */
+    boolean hasRepairRead(Gap gap) {
+        return gap.sources().stream()
+                .anyMatch(groups -> QuorumPolicy.isRepairRead(
+                        groups, member -> isCounted(gap, gap.region(), groups, member.getPosition(), false)));
+    }
+
     /** Returns whether a read for {@code gap} needs a peer whose own answers are provisional for a replica that is unheard here too. */
     boolean dependsOnProvisionalPeers(Gap gap) {
         List<Long> unheardPositions = findUnheardPositions(gap, gap.region());

@@ -80,7 +80,8 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
                     Gap.Cause.TABLE_CHANGE,
                     minStartMillis + waitMillis - saveFreeMillis,
                     isPreviousReadable ? List.of(previous) : List.of(),
-                    isPreviousReadable ? Set.of() : new LinkedHashSet<>(Gap.getPositions(previous)));
+                    isPreviousReadable ? Set.of() : new LinkedHashSet<>(Gap.getPositions(previous)),
+                    false);
             gaps.add(isUniform ? addCurrentGroups(gap, region) : gap.withoutSources(region));
         }
         return gaps;
@@ -113,7 +114,8 @@ record GapPlanner(Placement placement, FloodfillTable table, long minStartMillis
                 cause,
                 startMillis,
                 List.of(),
-                Set.of());
+                Set.of(),
+                false);
     }
 
     private Gap addCurrentGroups(Gap gap, KeyRegion region) {

@@ -151,8 +151,9 @@ public final class ReadinessTracker {
         }
     }
 
-    /** Returns how an answer for {@code routingKey} with {@code record} counts. */
-    public Readiness getReadiness(RoutingKey routingKey, @Nullable SignedRecord record) {
+    /** Returns how an answer for {@code routingKey} counts. It shows {@code shownRecord}, which is the held {@code record} or a retirement. */
+    public Readiness getReadiness(
+            RoutingKey routingKey, @Nullable SignedRecord record, @Nullable SignedRecord shownRecord) {
         if (!membership.mayAnswer()) {
             return Readiness.NONE;
         }
@@ -169,6 +170,7 @@ public final class ReadinessTracker {
         for (Gap gap : state.gaps) {
             if ((groupMask & gap.groupMask()) != 0
                     && gap.region().intersects(key)
+                    && !catchUp.isRepairedBy(gap, shownRecord)
                     && !catchUp.isKeyRecovered(gap, routingKey, record)) {
                 if (record == null && catchUp.hasRetentionPassed(gap, RecordType.SERVICE)) {
                     routerGapMask |= catchUp.hasRetentionPassed(gap, RecordType.ROUTER) ? 0 : gap.groupMask();

@@ -93,6 +93,13 @@ public sealed interface OperationResult {
                     record);
         }
 
+        static Unavailable ofNarrowSave(SignedRecord record) {
+            return new Unavailable(
+                    "the record is served, but too few replicas confirmed it for its key and readers to outlast their loss",
+                    null,
+                    record);
+        }
+
         Unavailable withLastKnown(Found found) {
             return new Unavailable(message, found, null);
         }

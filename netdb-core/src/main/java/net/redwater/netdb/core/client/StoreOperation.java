@@ -99,6 +99,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
             RoutingKey routingKey,
             SignedRecord record,
             ShownRecords shownRecords,
+            boolean needsWideSave,
             Listener listener) {
         // No claim completes another.
         pendingStores = record.isClaim() ? new PendingStores() : context.pendingStores();
@@ -106,7 +107,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         this.routingKey = routingKey;
         this.record = record;
         this.listener = listener;
-        tally = new WriteTally(context, routingKey, record, replies, shownRecords);
+        tally = new WriteTally(context, routingKey, record, replies, shownRecords, needsWideSave);
         storedRecord = record;
         WorkBudget budget = context.workBudget();
         AttemptScheduler.Settings settings = new AttemptScheduler.Settings(
@@ -178,6 +179,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     /** Returns the proof of work that this store has last decided to pay, or 0. */
     public int getOfferedBits() {
         return solver.getTargetBits();
+    }
+
+    /** Returns whether replicas that are catching up have kept the record from being saved. */
+    public boolean isBlockedByGaps() {
+        return tally.isBlockedByGaps(getGroups());
     }
 
     public boolean hasClosestSave() {
@@ -311,7 +317,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
             case CLOSEST_SAVE -> scheduler.hasSecondTunnelResponded();
             case SAVE -> scheduler.haveAllTunnelsResponded() && !tally.isClosestGroupBusy();
             // A later call has kept this version from being dated again, so its save ends this store too.
-            case SENIORS_ONLY, NONE ->
+            case NARROW_SAVE, SENIORS_ONLY, NONE ->
                 tally.haveAllRejected(getGroups()) && !(isFutureDated && pendingStores.hasSuccessor(this));
         };
         if ((record.isClaim() && strength != WriteTally.Strength.NONE) ? isClaimSufficient(sufficient) : sufficient) {
@@ -365,7 +371,11 @@ public final class StoreOperation implements AttemptScheduler.Operation {
             case CONFIRMED_SAVE -> new OperationResult.Saved(storedRecord, true);
             case CLOSEST_SAVE -> new OperationResult.Saved(storedRecord, false);
             case SAVE -> busyResult.orElse(new OperationResult.Saved(storedRecord, false));
-            case SENIORS_ONLY -> busyResult.orElseGet(this::describeSeniorsOnly);
+            case NARROW_SAVE ->
+                findBusyResult()
+                        .orElseGet(() -> preferOverload(OperationResult.Unavailable.ofNarrowSave(storedRecord)));
+            case SENIORS_ONLY ->
+                busyResult.orElseGet(() -> preferOverload(OperationResult.Unavailable.ofHeldBySeniors(storedRecord)));
             case NONE ->
                 replies.findRejectedResult(getGroups().senior())
                         .map(OperationResult.class::cast)
@@ -375,10 +385,8 @@ public final class StoreOperation implements AttemptScheduler.Operation {
     }
 
     /** Overload, also one that only delayed the attempts, explains the missing confirmations better than Sybils do, and needs a retry. */
-    private OperationResult describeSeniorsOnly() {
-        return scheduler.describeTimeout() instanceof OperationResult.Busy busy
-                ? busy
-                : OperationResult.Unavailable.ofHeldBySeniors(storedRecord);
+    private OperationResult preferOverload(OperationResult.Unavailable result) {
+        return scheduler.describeTimeout() instanceof OperationResult.Busy busy ? busy : result;
     }
 
     private Optional<OperationResult> findBusyResult() {

@@ -28,6 +28,8 @@ final class WriteTally {
         NONE,
         /** No save, but every read of the seniors or of the witnesses finds the version. */
         SENIORS_ONLY,
+        /** It intersects every read, but the record needs a wide save (T10). */
+        NARROW_SAVE,
         /** It intersects every read (R6). */
         SAVE,
         /** It also withstands the liars that the closest group tolerates. */
@@ -40,13 +42,16 @@ final class WriteTally {
     private final SignedRecord record;
     private final ReplicaReplies replies;
     private final ShownRecords shownRecords;
+    private final boolean needsWideSave;
 
     WriteTally(
             ClientContext context,
             RoutingKey routingKey,
             SignedRecord record,
             ReplicaReplies replies,
-            ShownRecords shownRecords) {
+            ShownRecords shownRecords,
+            boolean needsWideSave) {
+        this.needsWideSave = needsWideSave;
         this.shownRecords = shownRecords;
         this.context = context;
         this.routingKey = routingKey;
@@ -54,9 +59,12 @@ final class WriteTally {
         this.replies = replies;
     }
 
+    /** A confirmed save is wide, and a confirmed claim need not be. */
     List<Quorum> getConfirmedQuorums() {
         return getQuorums(
-                record.isClaim() ? QuorumPolicy::getConfirmedClaimQuorums : QuorumPolicy::getConfirmedSaveQuorums);
+                record.isClaim() && !needsWideSave
+                        ? QuorumPolicy::getConfirmedClaimQuorums
+                        : QuorumPolicy::getConfirmedSaveQuorums);
     }
 
     /** The two kinds of confirmation make no quorum together: a catch-up may lie between a slow one and a prompt one. */
@@ -66,18 +74,37 @@ final class WriteTally {
     }
 
     private Strength getStrength(Predicate<Contact> confirmed) {
-        if (!context.membership().isWritable()) {
+        boolean isNarrow = needsWideSave && !isWide(confirmed);
+        if (!context.membership().isWritable() || (isNarrow && record.isClaim())) {
             return Strength.NONE;
         }
-        if (Quorum.areMet(getConfirmedQuorums(), confirmed)) {
+        List<Quorum> confirmedQuorums = getQuorums(
+                record.isClaim() ? QuorumPolicy::getConfirmedClaimQuorums : QuorumPolicy::getConfirmedSaveQuorums);
+        if (Quorum.areMet(confirmedQuorums, confirmed)) {
             return Strength.CONFIRMED_SAVE;
         }
         if (Quorum.areMet(getQuorums(QuorumPolicy::getSaveQuorums), confirmed)) {
+            if (isNarrow) {
+                return Strength.NARROW_SAVE;
+            }
             return Quorum.areMet(getClosestQuorums(), confirmed) ? Strength.CLOSEST_SAVE : Strength.SAVE;
         }
         return Quorum.areMet(getQuorums(QuorumPolicy::getSeniorSaveQuorums), confirmed)
                 ? Strength.SENIORS_ONLY
                 : Strength.NONE;
+    }
+
+    private boolean isWide(Predicate<Contact> confirmed) {
+        return context.membership().getWriteTables().stream()
+                .allMatch(table -> QuorumPolicy.isWide(table.getReplicas(routingKey), confirmed));
+    }
+
+    /** Returns whether a save lacks only replicas that are catching up. */
+    boolean isBlockedByGaps(ReplicaGroups groups) {
+        Predicate<Contact> hasStored = member -> replies.findReply(member) instanceof DirectoryReply.Stored;
+        return !QuorumPolicy.isSave(groups, hasStored)
+                && QuorumPolicy.isSave(
+                        groups, hasStored.or(member -> replies.findReply(member) instanceof DirectoryReply.NotReady));
     }
 
     /** Returns whether the closest group would have made its quorum, had its busy members confirmed. */

@@ -111,7 +111,7 @@ final class LookupHandler {
             Referral referral,
             Function<DirectoryReply.Answer, byte[]> encoder) {
         ReadinessTracker.Readiness readiness =
-                readinessTracker.getReadiness(query.routingKey(), store.findRecord(query.routingKey()));
+                readinessTracker.getReadiness(query.routingKey(), store.findRecord(query.routingKey()), record);
         // An answer in no group counts for nothing, but gives the reader a last known record.
         if (readiness.groupMask() == 0 && (record == null || !placement.isTableExpired())) {
             notReadyCounter.increment();

@@ -227,6 +227,7 @@ final class HostCoordinator implements PublicationListener {
         if (save != null && save.getRecord().getStamp().equals(knownStamp) && host.term.isOwnStamp(knownStamp)) {
             active = true;
             host.resumeTerm(save.getRecord(), record);
+            host.repair.recordSave(save.getRecord(), save.getResult());
             republisher.resume(createPublication(), save);
             if (role == HostRole.STANDBY) {
                 scheduleCheck(drawDelayMillis(0, STANDBY_CHECK_FRACTION));

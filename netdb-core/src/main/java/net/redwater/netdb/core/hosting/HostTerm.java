@@ -166,6 +166,13 @@ final class HostTerm {
         }
     }
 
+    /** Makes the next call claim, unless another term than {@code term} is held by now. */
+    void endTerm(Rank term) {
+        if (lease != null && lease.term.equals(term)) {
+            lease = null;
+        }
+    }
+
     /** Makes the next claim exceed {@code term}. */
     void handleShownClaim(Rank term) {
         highestClaim = highestClaim.max(term);

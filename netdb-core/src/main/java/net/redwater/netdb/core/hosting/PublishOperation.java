@@ -13,6 +13,7 @@ import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ final class PublishOperation implements StoreOperation.Listener {
         void handleFutureDate();
 
         void handleResult(OperationResult result);
+
+        /** Returns whether {@code header} needs a wide save under {@code routingKey} (T10). */
+        default boolean needsWideSave(SignedRecord header, RoutingKey routingKey) {
+            return false;
+        }
     }
 
     private final ClientContext context;
@@ -51,7 +57,14 @@ final class PublishOperation implements StoreOperation.Listener {
                 .network()
                 .getRoutingKeys(context.environment().crypto(), record, signer.computePlacementEndMillis(record))
                 .stream()
-                .map(routingKey -> new StoreOperation(context, backoff, routingKey, record, shownRecords, this))
+                .map(routingKey -> new StoreOperation(
+                        context,
+                        backoff,
+                        routingKey,
+                        record,
+                        shownRecords,
+                        listener.needsWideSave(record, routingKey),
+                        this))
                 .toList();
     }
 
@@ -79,6 +92,10 @@ final class PublishOperation implements StoreOperation.Listener {
 
     SignedRecord getRecord() {
         return record;
+    }
+
+    boolean isBlockedByGaps() {
+        return stores.stream().anyMatch(StoreOperation::isBlockedByGaps);
     }
 
     /** Returns the records that the grants of a claim have shown. */

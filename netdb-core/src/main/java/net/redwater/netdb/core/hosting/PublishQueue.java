@@ -14,6 +14,8 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.record.TermRules;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Backoff;
 import net.redwater.netdb.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +193,11 @@ final class PublishQueue implements PublishOperation.Listener {
         }
     }
 
+    @Override
+    public boolean needsWideSave(SignedRecord header, RoutingKey routingKey) {
+        return TermRules.raisesGeneration(header.getHeader().rank(), new Rank(host.getRecordGeneration(), 0, 0, 0));
+    }
+
     private void handleConflict() {
         informedCalls.clear();
         waitFor(
@@ -250,7 +257,13 @@ final class PublishQueue implements PublishOperation.Listener {
         Rank heldTerm = host.findNextTerm(call.body, minGeneration);
         // Claims would depose the active host each time that a forbidden call is retried.
         boolean needsRead = call.roleCheck.isReadRequired() || call.isWideningForbidden();
-        if (heldTerm != null) {
+        if (!isInformed
+                && call.body != null
+                && !call.isWideningForbidden()
+                && host.repair.needsClaim(needsRead || host.needsLookup(call.body))) {
+            // The grants show what the lookup would, and the call is admitted by them.
+            needsRead = false;
+        } else if (heldTerm != null) {
             if (isInformed || !(needsRead || host.needsLookup(call.body))) {
                 signCall(call, heldTerm);
                 return;

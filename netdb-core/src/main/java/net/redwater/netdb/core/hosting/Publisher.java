@@ -96,11 +96,16 @@ public final class Publisher {
         backoff = new Backoff(
                 context.environment().random(), INITIAL_ATTEMPT_INTERVAL_MILLIS, MAX_ATTEMPT_INTERVAL_MILLIS);
         scheduleSlot = services.getScheduleStore().getSlot(owner);
-        republisher = new Republisher(context, owner.getLookupTarget().getRecordType(), services, scheduleSlot);
         parts = new Publish.Parts(context, owner, signer, operations, new OperationGuard(context), backoff);
         host = owner instanceof ServiceIdentity service
                 ? new ServiceHost(context, service, signer, versionMemory, restrictionMemory)
                 : null;
+        republisher = new Republisher(
+                context,
+                owner.getLookupTarget().getRecordType(),
+                services,
+                scheduleSlot,
+                host == null ? null : host.repair);
         queue = host == null ? null : new PublishQueue(parts, host);
     }
 

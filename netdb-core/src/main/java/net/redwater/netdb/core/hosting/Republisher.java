@@ -47,6 +47,9 @@ final class Republisher {
     private final ScheduleStore.Slot scheduleSlot;
     private final RecordType recordType;
 
+    /** Null for a router's record. */
+    private final @Nullable KeyRepair repair;
+
     /** The publish time after which the last save is overdue. */
     private long dueTimeMillis = Long.MIN_VALUE;
 
@@ -88,7 +91,12 @@ final class Republisher {
     }
 
     Republisher(
-            ClientContext context, RecordType recordType, HostedServices services, ScheduleStore.Slot scheduleSlot) {
+            ClientContext context,
+            RecordType recordType,
+            HostedServices services,
+            ScheduleStore.Slot scheduleSlot,
+            @Nullable KeyRepair repair) {
+        this.repair = repair;
         this.context = context;
         this.recordType = recordType;
         this.services = services;
@@ -409,7 +417,11 @@ final class Republisher {
             return;
         }
         long nowMillis = context.getMonotonicMillis();
-        if (context.membership().isReady() && version.hasLostQuorum()) {
+        if (repair != null && context.membership().isReady()) {
+            repair.pollPublishDelayMillis()
+                    .ifPresent(delayMillis -> schedulePublish(Math.min(nextPublishMillis, nowMillis + delayMillis)));
+        }
+        if (context.membership().isReady() && (repair == null || !repair.isSuspected()) && version.hasLostQuorum()) {
             gapEndMillis = nowMillis + context.network().parameters().maxClockSkewMillis() + CHECK_INTERVAL_MILLIS;
             scheduleRepair(nowMillis);
         } else if (version.hasClockMoved() || scheduleSlot.isPayloadDiscarded()) {

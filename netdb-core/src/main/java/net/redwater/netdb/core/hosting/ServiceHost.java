@@ -26,6 +26,7 @@ final class ServiceHost {
     final HostTerm term;
     final ReaderGuard readers;
     final RecordProbe probe;
+    final KeyRepair repair;
 
     private final ClientContext context;
     private final ServiceIdentity service;
@@ -66,6 +67,7 @@ final class ServiceHost {
         this.service = service;
         this.signer = signer;
         term = new HostTerm(context, signer, service.delegation());
+        repair = new KeyRepair(context);
         readers = new ReaderGuard(context.environment().crypto(), service, restrictionMemory);
         probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
     }

@@ -12,6 +12,7 @@ import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -246,12 +247,21 @@ final class ServicePublish extends Publish {
         SignedRecord servedRecord = result.getServedRecord();
         if (servedRecord != null) {
             host.handleSavedRecord(servedRecord, signMonotonicMillis);
+            host.repair.recordSave(getOperation().getRecord(), result);
+        } else if (getOperation().isBlockedByGaps()) {
+            // Their gaps may be waiting for a fresh term (T11).
+            host.term.endTerm(getOperation().getRecord().getHeader().rank().getTerm());
         }
         if (result instanceof OperationResult.Saved) {
             // Their stores may be fenced in an epoch that this record no longer needs.
             queue.getEarlierStoringCalls(this).forEach(call -> call.finish(result));
         }
         finish(result);
+    }
+
+    @Override
+    public boolean needsWideSave(SignedRecord record, RoutingKey routingKey) {
+        return host.repair.needsWideSave(record, routingKey);
     }
 
     private void awaitTurn() {

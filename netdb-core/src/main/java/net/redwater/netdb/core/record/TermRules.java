@@ -98,6 +98,16 @@ public final class TermRules {
         return rank.termNumber() > maxClockTermAtGap;
     }
 
+    /** T10: returns whether a record is saved only by a wide save. {@code isSettled} tells whether its term has had one under the routing key. */
+    public static boolean needsWideSave(Rank rank, boolean isRestricted, boolean isSettled) {
+        return isRetained(rank, isRestricted) && !isSettled;
+    }
+
+    /** T11: returns whether a header repairs a gap. A term number above its {@code date} is from no clock, and may precede the gap. */
+    public static boolean isRepairTerm(Rank rank, long date, long maxClockTermAtGap) {
+        return isClaimedAfterGap(rank, maxClockTermAtGap) && rank.termNumber() <= date;
+    }
+
     /** T12: returns the rank of a record of format 1 or 2, or of a stored version. */
     public static Rank convertVersion(long version) {
         return new Rank(version >= MIN_GENERATION_VERSION ? version >> SEQUENCE_FRACTION_BITS : 0, 0, 0, version);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Which sets of a key's replicas make a save or a read (R4 to R6). Lookups, publishes and catch-up all decide by these pure
@@ -18,6 +19,9 @@ public final class QuorumPolicy {
 
     private static final int WITNESS_READ_COUNT = 2;
     private static final int WITNESS_SAVE_COUNT = 3;
+
+    /** What two full groups tolerate. It is the same for smaller groups, so a wide save stays one while they grow. */
+    private static final int MAX_MISSING_SEAT_COUNT = 4;
 
     private QuorumPolicy() {}
 
@@ -52,6 +56,28 @@ public final class QuorumPolicy {
             List<Contact> group, int groupMask, ToIntFunction<Contact> readyGroupMasks) {
         return new Quorum(group, group.size() / 2 + 1)
                 .isMet(member -> (readyGroupMasks.applyAsInt(member) & groupMask) != 0);
+    }
+
+    /**
+     * Returns whether the replicas that have {@code acknowledged} meet every repair read (T10): they lack at most 4 seats, of which a
+     * member of both groups has two, or at most one senior. The seniors alone suffice so that Sybils in the closest group block nothing.
+     */
+    public static boolean isWide(ReplicaGroups groups, Predicate<Contact> acknowledged) {
+        return hasTolerableLoss(groups, acknowledged)
+                || new Quorum(groups.senior(), groups.senior().size() - 1).isMet(acknowledged);
+    }
+
+    /** Returns whether the replicas that are not {@code present} have at most the 4 seats that two full groups tolerate. */
+    public static boolean hasTolerableLoss(ReplicaGroups groups, Predicate<Contact> present) {
+        return Stream.concat(groups.closest().stream(), groups.senior().stream())
+                        .filter(present.negate())
+                        .count()
+                <= MAX_MISSING_SEAT_COUNT;
+    }
+
+    /** Returns whether the replicas that were not {@code copied} could not make a wide save (T11). That takes 5 seats, 2 of them senior. */
+    public static boolean isRepairRead(ReplicaGroups groups, Predicate<Contact> copied) {
+        return !isWide(groups, copied.negate());
     }
 
     /** Returns whether the save also holds against liars and against Sybils that own the closest group (R4). */

@@ -56,6 +56,9 @@ enum Configuration {
     REPAIR_AND_DELEGATIONS,
     REPAIR_AND_EXPIRY,
     REPAIR_AND_LIAR,
+    REPAIR_AND_RESTORED_HOST,
+    REPAIR_AND_TABLE_CHANGE,
+    REPAIR_AND_ROTATION,
     BUG_38_CONCURRENT_CHANGES,
     BUG_38_UNKNOWN_LIST,
     BUG_234,
@@ -180,6 +183,22 @@ enum Configuration {
                                 .withHost(1, 1, RENEW)
                                 .withHost(2, 1, RENEW))
                         .withTicks(3)
+                        .withFeatures(JOINT_LOSS);
+            case REPAIR_AND_RESTORED_HOST ->
+                allowRepair(allowCalls(2).withHost(MASTER_KEY, ANY_CALL_COUNT, RENEW, REMOVE_A))
+                        .withFeatures(HOST_RESTORE, REPLAYS);
+            case REPAIR_AND_TABLE_CHANGE ->
+                allowRepair(allowCalls(2).withHost(MASTER_KEY, 1, REMOVE_A).withHost(MASTER_KEY, 1, RENEW))
+                        .withTableChange(Quorums.createMajorities("BCD"))
+                        .withFeatures(JOINT_LOSS);
+            case REPAIR_AND_ROTATION ->
+                allowRepair(allowCalls(2)
+                                .withOneReplica()
+                                .withPublicRecord()
+                                .withHost(2, 1, RENEW)
+                                .withHost(1, 1, RENEW, STEAL_RECORD))
+                        .withRotation(2, Quorums.createMajorities("BCD"))
+                        .withTicks(2)
                         .withFeatures(JOINT_LOSS);
             case REPAIR_AND_LIAR ->
                 allowDelegations(2)

@@ -13,7 +13,6 @@ final class Host {
     }
 
     static final int NO_LEASE = -100;
-    static final int UNSETTLED = -1;
 
     /** The list of its registration. */
     int readers;
@@ -29,8 +28,8 @@ final class Host {
     /** Whether its term was read from a disk, which may be a backup or a copy. */
     boolean isResumed;
 
-    /** The readers of the term's last wide save, if it has signed for no others since. */
-    int settledReaders = UNSETTLED;
+    /** The replicas of the epochs in which the term of its last record has had a save. */
+    int settledMask;
 
     /** The widening call that has not been saved, and the newest record at its end. */
     long wideningCall;
@@ -57,7 +56,7 @@ final class Host {
         copy.leaseStart = leaseStart;
         copy.isResumed = isResumed;
         copy.wideningTick = wideningTick;
-        copy.settledReaders = settledReaders;
+        copy.settledMask = settledMask;
         copy.wideningCall = wideningCall;
         copy.pinned = pinned;
         copy.callCount = callCount;
@@ -80,7 +79,7 @@ final class Host {
     void endTerm() {
         isResumed = false;
         leaseStart = NO_LEASE;
-        settledReaders = UNSETTLED;
+        settledMask = 0;
     }
 
     /** Omits {@link #replyMask}, which counts with the replicas, and what a host without further calls cannot use. */
@@ -96,7 +95,7 @@ final class Host {
                 pending.fingerprint(),
                 wideningCall,
                 earlierCalls,
-                (leaseStart * 256L + settledReaders) * 256 + wideningTick * 2L + (isResumed ? 1 : 0),
+                (leaseStart * (1L << 32) + settledMask) * 256 + wideningTick * 2L + (isResumed ? 1 : 0),
                 readers << 24
                         | callCount << 16
                         | phase.ordinal() << 12

@@ -100,10 +100,9 @@ final class HostModel {
                 0,
                 new Origin(host.operation.isTheft() ? host.operation : Operation.RENEW, 0, 0, 0, 0));
         host.startPhase(Phase.GENERATION_LOOKUP, claim, state.tablePhase);
-        // Only a wide save depends on the lookup of a call that T4 cannot reject.
         boolean isNeverRejected = host.operation.isWidening() || host.operation.isWithdrawal();
         if (host.operation.isTheft()
-                || (isNeverRejected && !scenario.has(Feature.REPAIR))
+                || isNeverRejected
                 || !TermRules.raisesGeneration(term, host.newest.rank())
                 || !rules.contains(Rule.NEW_GENERATION_NEEDS_A_LOOKUP)) {
             sendClaim(state, host);
@@ -231,12 +230,12 @@ final class HostModel {
         for (Quorums quorums : listQuorums(state, host)) {
             boolean isMet = isLookup(host)
                     ? replicaModel.getReadQuorum(quorums).test(host.replyMask)
-                            || (host.phase == Phase.GENERATION_LOOKUP && isRepairLookup(state, host, quorums))
                     : (host.phase == Phase.CLAIM
                                             ? replicaModel.getClaimQuorum(quorums)
                                             : replicaModel.getSaveQuorum(quorums))
                                     .test(host.replyMask)
-                            && (!needsWideSave(host) || quorums.wideSave().test(host.replyMask));
+                            && (!needsWideSave(host, quorums)
+                                    || quorums.wideSave().test(host.replyMask));
             if (!isMet) {
                 return false;
             }
@@ -244,22 +243,36 @@ final class HostModel {
         return true;
     }
 
-    /** The lookup before a new generation needs only the readers, which a repair read shows (T11). */
-    private boolean isRepairLookup(ModelState state, Host host, Quorums quorums) {
-        return scenario.has(Feature.REPAIR)
-                && quorums.repairRead().test(host.replyMask)
-                && (!quorums.read().test(state.getReadyMask())
-                        || !rules.contains(Rule.REPAIR_LOOKUP_NEEDS_A_KEY_WITHOUT_A_READ));
+    /** Returns whether the record of {@code host} has the quorums of a save, and awaits only a wide one (T10). */
+    boolean hasNarrowSave(ModelState state, Host host) {
+        return host.phase == Phase.STORE
+                && listQuorums(state, host).stream()
+                        .allMatch(quorums -> replicaModel.getSaveQuorum(quorums).test(host.replyMask));
     }
 
-    private boolean needsWideSave(Host host) {
+    int computeSettledMask(Header savedRecord) {
+        if (!scenario.has(Feature.REPAIR)) {
+            return 0;
+        }
+        return rules.contains(Rule.EACH_EPOCH_NEEDS_A_WIDE_SAVE)
+                ? replicaModel.getPlacementMask(
+                        savedRecord, scenario.nextTable == null ? TablePhase.PREVIOUS : TablePhase.BOTH)
+                : Integer.MAX_VALUE;
+    }
+
+    private boolean needsWideSave(Host host, Quorums quorums) {
         if (!scenario.has(Feature.REPAIR) || host.operation.isTheft()) {
             return false;
         }
         return host.phase == Phase.CLAIM
                 ? rules.contains(Rule.NEW_GENERATION_NEEDS_A_WIDE_SAVE)
                         && TermRules.raisesGeneration(host.pending.rank(), host.newest.rank())
-                : RepairRules.needsWideSave(host.pending.readers(), host.settledReaders);
+                : TermRules.needsWideSave(
+                        rules.contains(Rule.FIRST_RECORD_OF_A_GENERATION_NEEDS_A_WIDE_SAVE)
+                                ? host.pending.rank()
+                                : Rank.NONE,
+                        host.pending.readers() != Operation.EVERYONE,
+                        (quorums.memberMask() & ~host.settledMask) == 0);
     }
 
     private void completePhase(ModelState state, int hostIndex) {
@@ -282,14 +295,20 @@ final class HostModel {
             case CLAIM -> completeClaim(state, hostIndex);
             case STORE -> {
                 state.savedCalls |= host.pending.origin().call();
-                host.leaseStart = host.operation.isTheft() ? Host.NO_LEASE : host.pending.date();
-                host.settledReaders = scenario.has(Feature.REPAIR) ? host.pending.readers() : Host.UNSETTLED;
-                host.wideningCall = 0;
-                host.pinned = Header.NONE;
-                endCall(state, hostIndex);
+                host.settledMask = computeSettledMask(host.pending);
+                completeStore(state, hostIndex);
             }
             case IDLE -> throw new IllegalStateException("host " + hostIndex + " has no call");
         }
+    }
+
+    /** A narrow save has these effects on its host too. Only its caller is promised nothing. */
+    void completeStore(ModelState state, int hostIndex) {
+        Host host = state.hosts[hostIndex];
+        host.leaseStart = host.operation.isTheft() ? Host.NO_LEASE : host.pending.date();
+        host.wideningCall = 0;
+        host.pinned = Header.NONE;
+        endCall(state, hostIndex);
     }
 
     private void completeClaim(ModelState state, int hostIndex) {
@@ -301,8 +320,10 @@ final class HostModel {
         }
         if (isPermitted(state, host)) {
             host.leaseStart = state.now;
-            if (!rules.contains(Rule.FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE) && state.isSaved(host.newest)) {
-                host.settledReaders = host.newest.readers();
+            if (!rules.contains(Rule.FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE)
+                    && state.isSaved(host.newest)
+                    && host.readers == host.newest.readers()) {
+                host.settledMask = computeSettledMask(host.newest);
             }
         }
         boolean isSameTerm = host.newest.rank().getTerm().equals(term);
@@ -361,8 +382,10 @@ final class HostModel {
                     ? getPermittedReaders(state, host)
                     : Operation.EVERYONE;
         }
-        if (host.settledReaders != Host.UNSETTLED && readers != host.settledReaders) {
-            host.settledReaders = rules.contains(Rule.NARROWING_NEEDS_A_WIDE_SAVE) ? Host.UNSETTLED : readers;
+        if (host.phase != Phase.CLAIM
+                && !previousRank.getTerm().equals(host.newest.rank().getTerm())
+                && rules.contains(Rule.NARROWING_NEEDS_A_WIDE_SAVE)) {
+            host.settledMask = 0;
         }
         if (!rules.contains(Rule.ONLY_A_SAVE_EXTENDS_THE_LEASE)) {
             host.leaseStart = state.now;

@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.terms;
 
-import java.util.List;
 import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.terms.ModelState.TablePhase;
@@ -76,6 +75,14 @@ final class ProgressCheck {
         if (term == null) {
             return false;
         }
+        Quorums quorums = replicaModel
+                .listQuorums(start.now, start.now, start.tablePhase, start.tablePhase)
+                .get(0);
+        if (TermRules.raisesGeneration(term, start.hosts[hostIndex].newest.rank())
+                && !quorums.read().test(start.getReadyMask())) {
+            // The lookup of T2 needs a read, so only a host that knows the generation repairs a key.
+            return true;
+        }
         ModelState state =
                 model.createClaimStep(hostIndex, Operation.REMOVE_ALL, term).applyTo(start);
         while (!state.isIdle()) {
@@ -85,8 +92,7 @@ final class ProgressCheck {
             }
             model.hostModel.handleReply(state, hostIndex, Integer.numberOfTrailingZeros(mask));
         }
-        List<Quorums> current = replicaModel.listQuorums(state.now, state.now, state.tablePhase, state.tablePhase);
-        return state.savedCalls != start.savedCalls && current.get(0).read().test(state.getReadyMask());
+        return state.savedCalls != start.savedCalls && quorums.read().test(state.getReadyMask());
     }
 
     private @Nullable Rank chooseTerm(ModelState state, int hostIndex) {

@@ -33,7 +33,7 @@ record Quorums(
                 memberMask, memberMask, memberMask, majority, majority, majority, majority, majority, all, any);
     }
 
-    /** Decides by {@link QuorumPolicy} and {@link RepairRules}. */
+    /** Decides by {@link QuorumPolicy}. */
     static Quorums createGroups(String closest, String senior) {
         ReplicaGroups groups = new ReplicaGroups(createContacts(closest), createContacts(senior));
         int memberMask = parseMask(closest + senior);
@@ -46,8 +46,8 @@ record Quorums(
                 memoize(groups, memberMask, QuorumPolicy::isConfirmedSave),
                 memoize(groups, memberMask, QuorumPolicy::isConfirmedRead),
                 memoize(groups, memberMask, QuorumPolicy::isConfirmedClaim),
-                memoize(groups, memberMask, RepairRules::isWideSave),
-                memoize(groups, memberMask, RepairRules::isRepairRead));
+                memoize(groups, memberMask, QuorumPolicy::isWide),
+                memoize(groups, memberMask, QuorumPolicy::isRepairRead));
     }
 
     static int parseMask(String letters) {

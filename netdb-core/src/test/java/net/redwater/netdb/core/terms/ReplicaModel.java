@@ -158,10 +158,14 @@ final class ReplicaModel {
                 && (header.isClaim() || rules.contains(Rule.STORE_RENEWS_THE_FENCE))) {
             result = result.withFence(header.rank().getTerm(), now + getFenceRetention());
         }
-        boolean closesGap = isRepairTerm(replica, header)
-                && acknowledges(replica, header, now)
-                && (!header.isClaim() || !rules.contains(Rule.REPAIR_NEEDS_A_RECORD));
-        return closesGap ? result.withReadiness(Readiness.READY) : result;
+        return repairGap(result, rules.contains(Rule.REPAIR_NEEDS_A_RECORD) ? result.record() : header);
+    }
+
+    /** T11: it does not matter who has sent the record, or when. */
+    private Replica repairGap(Replica replica, Header heldHeader) {
+        return !heldHeader.isSame(Header.NONE) && isRepairTerm(replica, heldHeader)
+                ? replica.withReadiness(Readiness.READY)
+                : replica;
     }
 
     private int getFenceRetention() {
@@ -304,7 +308,7 @@ final class ReplicaModel {
                 }
             }
         }
-        state.replicas[replicaIndex] = replica.withReadiness(readiness);
+        state.replicas[replicaIndex] = repairGap(replica.withReadiness(readiness), replica.record());
     }
 
     /** Returns the ready replicas under the routing key of {@code replicaIndex}. */

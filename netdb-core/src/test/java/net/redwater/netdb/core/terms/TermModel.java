@@ -59,7 +59,7 @@ final class TermModel {
         }
         state.hosts[0].newest = record;
         state.hosts[0].leaseStart = 0;
-        state.hosts[0].settledReaders = scenario.has(Feature.REPAIR) ? scenario.initialReaders : Host.UNSETTLED;
+        state.hosts[0].settledMask = hostModel.computeSettledMask(record);
         if (scenario.has(Feature.HOST_COPY)) {
             hostModel.restoreHost(state, 1, state.hosts[0]);
         }
@@ -167,6 +167,12 @@ final class TermModel {
                 steps.add(new Step(() -> "the call of host " + hostIndex + " fails", next -> {
                     next.editHost(hostIndex);
                     hostModel.endCall(next, hostIndex);
+                }));
+            }
+            if (hostModel.hasNarrowSave(state, state.hosts[index])) {
+                steps.add(new Step(() -> "the call of host " + hostIndex + " ends with a narrow save", next -> {
+                    next.editHost(hostIndex);
+                    hostModel.completeStore(next, hostIndex);
                 }));
             }
         }
