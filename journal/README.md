@@ -55,6 +55,7 @@ each decision; [docs](../docs) has the current ones.
 - [Schedules that show no restart](unlinkable-schedules.md)
 - [Why service keys are not blinded](blinded-keys.md)
 - [Claimed terms: the rules, and the model that checks them](claimed-terms.md)
+- [A service repairs its own key](key-repair.md)
 
 ## Overload
 

@@ -11,7 +11,7 @@ assertions are back as expected failures, beside the tests of today's behavior. 
 | I-56 | The whole network was suspended for 2 days. | All clocks stepped 2 days ahead. A live, restricted record is under the former epoch's key, and a first publish would widen its readers. | `NetworkSuspendTest.firstPublishInALaterEpochSucceedsWithinTwoMinutes` |
 | I-57 | A restarted reader has accepted an unsaved version, and only an older one is reachable. | Always: promise 2 forbids the older one. | `ClientTest.restartedClientFindsARecordAfterReadingAnUnsavedVersion` |
 
-- I-53 needs more faulty replicas than promise 1 allows, but the outage outlasts them.
+- I-53 needs more faulty replicas than promise 1 allows, but the outage outlasts them. Where 5 seats survive, [the service now repairs its key](key-repair.md); these tests lose all replicas.
 - The first row of I-54 could be moved by a wider tolerance, at the price of a longer retention. Any bound has such a row.
 - The test of I-54 covers one of the [clock errors](../docs/guarantees.md#promise-1-a-saved-record-is-found) that may fail a call. The others have no expected failure.
 - I-55 is the wrong answers under a shared clock error, which are [bug 23](bug-23-shared-clock-errors.md).

@@ -1,6 +1,6 @@
 # Claimed terms: the rules, and the model that checks them
 
-**Status.** Built, except T10 and T11. `TermRules` has the rules as pure functions, which the product calls and `TermModelTest` searches. Those of T10 and T11 are in the tests' `RepairRules`.
+**Status.** Built. `TermRules` and `QuorumPolicy` have the rules as pure functions, which the product calls and `TermModelTest` searches. T10 and T11 [changed when they were built](key-repair.md); the counts and estimates below are those of their first form.
 
 **Problem.** One integer encoded a service's delegation, the time, changes of readers and ties. It emulated a compare-and-swap with margins, and each fix caused the next bug:
 [400](bug-400-unsaved-version-erases-master-save.md) led to [500](bug-500-unsaved-master-version-erases-delegated-save.md), [501](bug-501-changes-at-a-delegation-expiry.md) and [502](bug-502-renewal-passes-a-master-removal.md).
@@ -24,8 +24,8 @@ L is the service lifetime, 11 minutes by default, and S the maximum clock skew, 
 | T7 Expiry | A header is accepted only until its expiry, L after its date. A replica keeps its fence for **2 L + 3 S** of running time (25 minutes) after the last header of that term, and the record for L + 2 S as today. Beyond that it keeps only retirements: the last record of a service that has a generation or a restriction, and the first header of its highest generation, **also if that is a claim**. | `computeFenceRetention`, `isRetained` |
 | T8 Placement | Records go to the epochs of R3. A claim goes to each epoch from **one fence retention before its date** to L + S after it, and needs its quorum in each. | |
 | T9 Catch-up | A replica in a gap acknowledges no header, as today for services. A catch-up copies fences and **retirements** with their remaining retention, and its waits (R7, R8) cover grants. Time closes a gap for acknowledgments after the fence retention, and for fresh terms (T11) after the record's. | `isClaimedAfterGap` |
-| T10 Wide save | A **wide save** is a save with 12 of the 16 seats, where a member of both groups has two; in smaller groups, n - f of each, added. Every confirmed save is wide. A claim needs one if its generation exceeds the newest record's. A restricted record needs one, unless its term has had a wide save of exactly its readers, and has signed for no others since. | `isWideSave`, `needsWideSave` |
-| T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas with 5 seats, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready once it has stored a *record* of such a term that it may acknowledge. So the owner repairs a key with an ordinary claim and store. | `isRepairRead`, `isClaimedAfterGap` |
+| T10 Wide save | A **wide save** lacks at most 4 of the 16 seats, where a member of both groups has two, or at most one senior. Every confirmed save is wide. A claim needs one if its generation exceeds the newest record's. A record with a generation or a restriction is `SAVED` only by one, unless its term has had one under that routing key. | `isWide`, `needsWideSave` |
+| T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas that meet every wide save, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready while it shows a *record* of such a term. So the owner repairs a key with an ordinary claim and store. | `isRepairRead`, `isRepairTerm` |
 | T12 Versions | Version v of formats 1 and 2 has the rank (v >> 21, 0, 0, v) from 2^48, and else (0, 0, 0, v). A sequence is the clock in units of 2^-21 s, or the previous one plus 1. The API reports it as `version`. | `convertVersion`, `chooseSequence` |
 
 T1 to T3 replace R1 for services, T4 to T6 most of R16, and T9 to T11 extend R7. The order of term numbers is safe with any clocks. Clocks matter for the lease, the resumption and a fresh term.
@@ -89,7 +89,7 @@ the retirement and the remembered retirement. A new sequence exceeds every such 
 ### Size
 
 Margins, tie-breakers, conditional versions, random skips, double and deferred stores and a delegation's clock are gone, with `SigningHistory`, `EarlierCalls` and `CheckedPublishQueue`. The product did not shrink, though:
-the change deletes 2,200 lines and adds 3,200. `hosting` has the same size as before; ranks, fences and the catch-up of retirements are new. Padding tags are still written, for the comparison of readers in T10.
+the change deletes 2,200 lines and adds 3,200. `hosting` has the same size as before; ranks, fences and the catch-up of retirements are new.
 
 ## The model
 
@@ -217,7 +217,6 @@ States are those visited up to the shortest counterexample. "Unsaved" is a recor
 | `FIRST_PRIVATE_RECORD_OF_A_TERM_NEEDS_A_WIDE_SAVE` | 1,056,337 | `READMITTED_CLIENT` | H1's widening is unsaved. H2's save of the narrow list is lost, and H1 repairs above it. |
 | `FRESH_TERM_REPAIRS_A_GAP` | 39 | `NO_PROGRESS` | 2 of 3 disks are lost, and no publish succeeds. |
 | `REPAIR_NEEDS_A_REPAIR_READ` | 153,912 | `STALE_READ` | A retired key repairs an empty replica. |
-| `REPAIR_LOOKUP_NEEDS_A_KEY_WITHOUT_A_READ` | 4,135 | `REJECTED_CALL_RETIRES_A_KEY` | The lookup before a new generation ends with a liar and a replica that missed the removal. |
 | `REPAIR_NEEDS_A_FRESH_TERM` | 1,009 | `STALE_READ` | A replayed record closes the gap. |
 | `REPAIR_NEEDS_A_RECORD` | 2,929 | `STALE_READ` | A claim closes the gap, and the replica answers with the survivor's older record. |
 

@@ -1,0 +1,76 @@
+# A service repairs its own key
+
+**Problem.** After a random loss of a quarter of 1,000 floodfills, 3% of the keys had lost replicas that make a save. Their successors had no read to catch up from, and refused lookups and publishes
+for 13 minutes beyond the removal. The hosts had noticed the loss in their tables, and kept publishing in vain: 43% of all publishes failed, and 35 of 1,000 services lapsed.
+
+**Why a publish was not enough.** A retired key and a host with an old list of readers publish fresh records too, and the lost replicas may have been the only ones that knew better.
+The survivors cannot tell a crash from a partition behind which 9 seats have just saved a removal. So a repair needs changes to be saved on more seats than other records.
+[T10 and T11](claimed-terms.md#rules) say so, and had been modeled but not built.
+
+## What changed from the modeled rules
+
+| First form | Built | Why |
+|---|---|---|
+| A wide save has n - f of each group, added | It lacks at most 4 seats, in groups of any size | Networks of up to 6 floodfills then need no more than an ordinary save, and a wide save stays one while the groups grow. |
+| | Or at most one senior | Otherwise silent Sybils in the closest group block every new delegation and withdrawal. |
+| A restricted record is not saved without one | It is served, extends the lease and is renewed, but its call is `UNAVAILABLE` | The service stays reachable. The model has this as a further step. |
+| One wide save per term | One per term and routing key, also for a record with a generation | **The first form was unsound.** After a rotation the survivors of the new epoch had missed a narrow renewal, and a retired key repaired the key (`EACH_EPOCH_NEEDS_A_WIDE_SAVE`). |
+| A replica becomes ready when it acknowledges a fresh record | It is ready while it shows one | No state per key, so nothing to bound or to store. It needs the wide first record of a generation (`FIRST_RECORD_OF_A_GENERATION_NEEDS_A_WIDE_SAVE`). |
+| The lookup before a new generation may end with a repair read | Not built | A host that has never signed in its generation waits for the retention. A lookup has no way to tell that its key has no read. |
+| | A term number above its header's date is not fresh | It continues a thief's or a stepped clock's number, and may precede the gap. The model has no such clocks. |
+
+New searches combine the repair with a restored host and replays (799,404 states), a table change (1,040,316) and a rotation. None finds a violation.
+
+I first wanted the claim of a new generation to need no wide save either, and only its result to be withheld. The model shows the price (`NEW_GENERATION_NEEDS_A_WIDE_SAVE`): the unsaved record is lost with
+its holders, the older key repairs and saves, and the holders return and hide that save.
+
+## How wide
+
+2,000,000 random placements per cell, in which each of the closest group is a senior with probability 1/3. The last column is the share of all keys.
+
+| Wide save | Impossible with 5% silent | With 20% silent | No read and no repair, 25% lost |
+|---|---|---|---|
+| None: an ordinary save | 0.005% | 2.6% | 1.6% |
+| 11 seats | 0.08% | 11% | 0.16% |
+| 12 seats | 0.42% | 23% | 0.037% |
+| 12 seats, or the seniors' part of a confirmed save | 0.35% | 18% | 0.18% |
+| **12 seats, or 7 seniors** | 0.41% | 22% | 0.047% |
+
+The earlier estimates assumed disjoint groups, and were 5 to 10 times too low at 5% and at 25%. With 12 seats, every publish that the guarantees promise is still saved.
+The first two columns are the cost: they apply to a delegation's first publish, to withdrawals, and to the first record of a private or delegated service in each term and epoch.
+
+**Rejected on paper.** *No wide save for a first publish* lets a key that is held only by the survivors repair. *A lease that exempts long-silent replicas* must exceed the time of a removal, by which they are gone anyway.
+*A term number that jumps ahead of the clock* would save the wait of 2 skews, but the next gap's bound would have to cover it.
+
+## The host
+
+The earlier rule republished within 30 s of the table change, and again a minute later. Both are too early: for 60 s a save also counts in the table that lists the lost replicas, and for 120 s no term is fresh.
+`KeyRepair` replaces it for a service whose replicas have lost 5 seats or more by removals, and kept a repair read.
+
+| The remaining replicas | Publish after | It claims |
+|---|---|---|
+| Make no read | 130 s, plus up to a tenth of the lifetime | At once |
+| Make a read, which silent ones among them may deny | 130 s, plus up to a quarter of the lifetime | In place of a lookup, or after gaps have refused its store |
+
+Each service draws its own delay, and the windows exceed the poll interval, so the time shows neither the host's poll nor its other services. By calculation, a loss of a quarter adds
+1.6% of the services over 66 s and 36% over 165 s, which is 1.4 times the usual rate of publishes; a loss of a tenth adds 0.12 times.
+
+## Results
+
+`loss-25.toml`: 1,000 floodfills and 1,000 services, a quarter of the floodfills crash at 10 s. One run each.
+
+| Seed 1 | Before | After |
+|---|---|---|
+| Failed lookups of 30,092; the last at | 836; 880 s | 229; 290 s |
+| Lapses | 35 | 0 |
+| Failed publishes | 1,312 of 3,044 | 180 of 2,049 |
+| Most publish calls in 10 s, in the 5 minutes after the removal | 93 | 41 |
+| Stores in the worst 10 s, over the run's median | 8.3 | 13.7 |
+
+
+## Limits
+
+- A service whose renewal is due in the 4 to 5 minutes without a read still lapses, and returns with the repair.
+- Keys without a record stay unanswered for the retention, since nobody repairs them.
+- Peers see only the gap's region, so a repaired replica is no source for a later successor.
+- A repair read tolerates no liar. It takes the loss of every honest holder to use that.
