@@ -14,12 +14,12 @@ The survivors cannot tell a crash from a partition behind which 9 seats have jus
 | A wide save has n - f of each group, added | It lacks at most 4 seats, in groups of any size | Networks of up to 6 floodfills then need no more than an ordinary save, and a wide save stays one while the groups grow. |
 | | Or at most one senior | Otherwise silent Sybils in the closest group block every new delegation and withdrawal. |
 | A restricted record is not saved without one | It is served, extends the lease and is renewed, but its call is `UNAVAILABLE` | The service stays reachable. The model has this as a further step. |
-| One wide save per term | One per term and routing key, also for a record with a generation | **The first form was unsound.** After a rotation the survivors of the new epoch had missed a narrow renewal, and a retired key repaired the key (`EACH_EPOCH_NEEDS_A_WIDE_SAVE`). |
+| One wide save per term | One per term and routing key, also for a record with a generation | The first form trusted the offers of retirements to reach a new epoch's survivors. Those may have missed a narrow renewal too, and a retired key then repairs the key (`EACH_EPOCH_NEEDS_A_WIDE_SAVE`). |
 | A replica becomes ready when it acknowledges a fresh record | It is ready while it shows one | No state per key, so nothing to bound or to store. It needs the wide first record of a generation (`FIRST_RECORD_OF_A_GENERATION_NEEDS_A_WIDE_SAVE`). |
 | The lookup before a new generation may end with a repair read | Not built | A host that has never signed in its generation waits for the retention. A lookup has no way to tell that its key has no read. |
 | | A term number above its header's date is not fresh | It continues a thief's or a stepped clock's number, and may precede the gap. The model has no such clocks. |
 
-New searches combine the repair with a restored host and replays (799,404 states), a table change (1,040,316) and a rotation. None finds a violation.
+New searches combine the repair with a restored host and replays (799,404 states), replayed records of a stolen key (1,364,973), a table change (1,040,316) and a rotation (624,125). None finds a violation.
 
 I first wanted the claim of a new generation to need no wide save either, and only its result to be withheld. The model shows the price (`NEW_GENERATION_NEEDS_A_WIDE_SAVE`): the unsaved record is lost with
 its holders, the older key repairs and saves, and the holders return and hide that save.

@@ -61,10 +61,10 @@ final class WriteTally {
 
     /** A confirmed save is wide, and a confirmed claim need not be. */
     List<Quorum> getConfirmedQuorums() {
-        return getQuorums(
-                record.isClaim() && !needsWideSave
-                        ? QuorumPolicy::getConfirmedClaimQuorums
-                        : QuorumPolicy::getConfirmedSaveQuorums);
+        if (!record.isClaim()) {
+            return getQuorums(QuorumPolicy::getConfirmedSaveQuorums);
+        }
+        return getQuorums(needsWideSave ? QuorumPolicy::getWideClaimQuorums : QuorumPolicy::getConfirmedClaimQuorums);
     }
 
     /** The two kinds of confirmation make no quorum together: a catch-up may lie between a slow one and a prompt one. */

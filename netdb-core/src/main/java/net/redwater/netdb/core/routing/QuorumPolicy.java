@@ -104,6 +104,14 @@ public final class QuorumPolicy {
         return quorums;
     }
 
+    /** Returns a confirmed claim that is also wide, in quorums that a fan-out can await. */
+    public static List<Quorum> getWideClaimQuorums(ReplicaGroups groups) {
+        List<Quorum> quorums = new ArrayList<>(getConfirmedReadQuorums(groups));
+        quorums.add(getGroupSaveQuorum(groups.closest()));
+        quorums.add(getGroupSaveQuorum(groups.senior()));
+        return quorums;
+    }
+
     /**
      * Returns half of each group, and more than half of both together, where a member of both counts twice. A majority of the
      * distinct replicas would not survive a table change that alters the overlap of the groups (R8).

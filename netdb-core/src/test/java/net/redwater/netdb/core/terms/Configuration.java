@@ -54,6 +54,7 @@ enum Configuration {
     REPAIR_AND_REPLAYS,
     REPAIR_AND_WIDENING,
     REPAIR_AND_DELEGATIONS,
+    REPAIR_AND_REPLAYED_DELEGATIONS,
     REPAIR_AND_EXPIRY,
     REPAIR_AND_LIAR,
     REPAIR_AND_RESTORED_HOST,
@@ -177,6 +178,8 @@ enum Configuration {
                         .withPublicRecord()
                         .withHost(1, ANY_CALL_COUNT, RENEW, STEAL_RECORD)
                         .withHost(2, ANY_CALL_COUNT, RENEW));
+            case REPAIR_AND_REPLAYED_DELEGATIONS ->
+                REPAIR_AND_DELEGATIONS.createBaseScenario().withFeatures(REPLAYS);
             case REPAIR_AND_EXPIRY ->
                 allowRepair(allowCalls(2)
                                 .withPublicRecord()
@@ -197,9 +200,10 @@ enum Configuration {
                                 .withPublicRecord()
                                 .withHost(2, 1, RENEW)
                                 .withHost(1, 1, RENEW, STEAL_RECORD))
+                        .withDurableDisks("A")
                         .withRotation(2, Quorums.createMajorities("BCD"))
                         .withTicks(2)
-                        .withFeatures(JOINT_LOSS);
+                        .withFeatures(JOINT_LOSS, REPLAYS);
             case REPAIR_AND_LIAR ->
                 allowDelegations(2)
                         .withTable(Quorums.createGroups("ABCD", "ABCD"))

@@ -62,6 +62,9 @@ final class Scenario {
     int maxLossCount;
     int liarMask;
 
+    /** The replicas that never lose their disks. */
+    int durableMask;
+
     Scenario(int maxCallCount) {
         this.maxCallCount = maxCallCount;
     }
@@ -129,6 +132,11 @@ final class Scenario {
         return this;
     }
 
+    Scenario withDurableDisks(String letters) {
+        durableMask = Quorums.parseMask(letters);
+        return this;
+    }
+
     Scenario withLiars(String letters) {
         liarMask = Quorums.parseMask(letters);
         return this;
@@ -152,7 +160,7 @@ final class Scenario {
 
     /** Returns a value that is equal for replicas whose exchange changes no quorum. */
     int computeSymmetryClass(int replicaIndex) {
-        int symmetryClass = liarMask >>> replicaIndex & 1;
+        int symmetryClass = (liarMask >>> replicaIndex & 1) << 1 | (durableMask >>> replicaIndex & 1);
         for (Quorums quorums : new Quorums[] {table, nextTable, nextEpoch}) {
             symmetryClass <<= 2;
             if (quorums != null) {

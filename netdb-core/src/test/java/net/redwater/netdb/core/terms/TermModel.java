@@ -217,7 +217,7 @@ final class TermModel {
         if (state.lossCount < scenario.maxLossCount && (state.isIdle() || !scenario.has(Feature.JOINT_LOSS))) {
             addForEachReplica(
                     steps,
-                    state.getReadyMask() & ~scenario.liarMask,
+                    state.getReadyMask() & ~scenario.liarMask & ~scenario.durableMask,
                     index -> new Step(
                             () -> getName(index) + " loses its disk", next -> replicaModel.loseDisk(next, index)));
         }
