@@ -133,6 +133,9 @@ each decision; [docs](../docs) has the current ones.
 - [Backups without stale replicas](backups.md)
 - [Datagrams that wait for ARP](unresolved-neighbors.md)
 - [Which addresses a router sends to](destination-addresses.md)
+- [Which address a datagram leaves from](source-addresses.md)
+- [Routers without IPv4](ipv6-bridges.md)
+- [The monthly traffic quota](traffic-quota.md)
 - [Authenticating the router to commands](api-authentication.md)
 - [Router samples, options and watches for an overlay](overlay-api.md)
 - [Health on ordinary hosts](host-faults.md)

@@ -82,6 +82,10 @@ final class Parsers {
                     "core.floodfill.StampedKey#read",
                     "core.client.VersionMemory$Index#decode",
                     "core.presence.DialBackOrder#decode",
+                    "core.bridge.BridgeHandshake#decode",
+                    "core.bridge.BridgeQuery#decode",
+                    "core.bridge.DualStackDirectory#decodeEndpoints",
+                    "core.quota.QuotaLedger#decode",
                     "testbed.history.OperationLog#decode",
                     "testbed.history.Increment#decode",
                     "testbed.multihost.RunIdentity#decode")
@@ -99,6 +103,7 @@ final class Parsers {
             findValueParser("router.config.EndpointText#parse", "[::1]:7650"),
             findValueParser("router.config.EndpointText#parseDestination", "127.0.0.1:7650"),
             findValueParser("router.config.SettingTexts#parseBandwidth", "1,024.5 KiB/s"),
+            findValueParser("router.config.SettingTexts#parseQuota", "1,024.5 GiB/month"),
             findValueParser("router.config.ContactText#parse", ValidTexts.CONTACT),
             findValueParser("router.http.PublishRequest#parse", ValidTexts.PUBLISH_REQUEST),
             findValueParser(

@@ -3,6 +3,7 @@ package net.redwater.netdb.router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -131,7 +132,8 @@ public final class Router implements AutoCloseable {
                         createStatus(),
                         membership.getRoster()::findMember,
                         membership.getCandidates(),
-                        replyMonitor.copyStates()),
+                        // The monitor sees no bridged query, only the few that test IPv4.
+                        node.isBridged() ? Map.of() : replyMonitor.copyStates()),
                 config.bandwidthKbytesPerSecond() * 1000L,
                 socket::getTraffic,
                 this::countServices,

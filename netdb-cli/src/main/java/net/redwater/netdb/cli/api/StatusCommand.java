@@ -20,6 +20,7 @@ import picocli.CommandLine.Mixin;
         })
 public final class StatusCommand implements Callable<Integer> {
     private static final double BYTES_PER_KBYTE = 1000;
+    private static final double BYTES_PER_GBYTE = 1e9;
 
     @Mixin
     private DataDirectoryOption dataDirectory;
@@ -34,7 +35,8 @@ public final class StatusCommand implements Callable<Integer> {
         output.printResult(
                 status,
                 formatHealth(status) + formatRole(status) + formatDocument(status.path("document"))
-                        + formatActivity(status) + "Console:   " + api.getBaseUrl());
+                        + formatQuota(status.path("quota")) + formatActivity(status) + "Console:   "
+                        + api.getBaseUrl());
         return status.path("healthy").asBoolean() ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
 
@@ -77,6 +79,20 @@ public final class StatusCommand implements Callable<Integer> {
                                 + document.path("next_change_at").asText()
                         : "")
                 + (document.path("settled").asBoolean() ? "" : "; not known to have reached all floodfills yet") + "\n";
+    }
+
+    private static String formatQuota(JsonNode quota) {
+        if (!quota.isObject()) {
+            return "";
+        }
+        return String.format(
+                Locale.ROOT,
+                "Quota:     %.3f of %.3f GB used; %s\n",
+                quota.path("used_bytes").asDouble() / BYTES_PER_GBYTE,
+                quota.path("limit_bytes").asDouble() / BYTES_PER_GBYTE,
+                quota.hasNonNull("suspended_until")
+                        ? "serves no one until " + quota.path("suspended_until").asText()
+                        : "resets at " + quota.path("resets_at").asText());
     }
 
     private static String formatActivity(JsonNode status) {

@@ -3,8 +3,10 @@ package net.redwater.netdb.cli.router;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
+import java.util.function.Function;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.quota.QuotaSettings;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.config.DataDirectory;
@@ -32,6 +34,12 @@ final class RouterSettingsOptions {
     private @Nullable Endpoint udpAdvertise;
 
     @Option(
+            names = "--udp-advertise-ipv6",
+            paramLabel = "[IP]:PORT",
+            description = "In an IPv4 network, an open IPv6 address at which to serve routers that have only IPv6.")
+    private @Nullable Endpoint udpAdvertiseIpv6;
+
+    @Option(
             names = "--public",
             description =
                     "Declare the UDP port open instead of testing it. The first router to join a small network has no peer for the test.")
@@ -55,6 +63,14 @@ final class RouterSettingsOptions {
             converter = BandwidthConverter.class,
             description = "The limit on all that the router sends, such as '128 KB/s'. Default: 2048 KB/s.")
     private @Nullable Integer bandwidth;
+
+    @Option(
+            names = "--monthly-quota",
+            paramLabel = "BYTES",
+            converter = QuotaConverter.class,
+            description =
+                    "The traffic in a month after which the router stops serving others, such as '500 GB'. Default: none.")
+    private @Nullable Long quotaBytes;
 
     /**
      * Creates the files that {@code directory} lacks, so that the same command can be repeated. An option or network
@@ -80,6 +96,18 @@ final class RouterSettingsOptions {
         requireMatch(directory, "--api-listen", apiListen, config.apiListen());
         requireMatch(directory, "--floodfill", floodfill, config.floodfill());
         requireMatch(directory, "--bandwidth", bandwidth, config.bandwidthKbytesPerSecond());
+        requireMatch(
+                directory,
+                "--udp-advertise-ipv6",
+                udpAdvertiseIpv6,
+                config.udpAdvertiseIpv6().map(Object.class::cast).orElse("none"));
+        requireMatch(
+                directory,
+                "--monthly-quota",
+                quotaBytes == null ? null : SettingTexts.formatQuota(quotaBytes),
+                config.quota()
+                        .map(quota -> SettingTexts.formatQuota(quota.limitBytes()))
+                        .orElse("none"));
         if (network != null
                 && (Files.notExists(directory.getNetworkFile())
                         || !directory.readNetwork().equals(network))) {
@@ -97,6 +125,11 @@ final class RouterSettingsOptions {
         Optional.ofNullable(apiListen).ifPresent(builder::apiListen);
         Optional.ofNullable(floodfill).ifPresent(builder::floodfill);
         Optional.ofNullable(bandwidth).ifPresent(builder::bandwidthKbytesPerSecond);
+        Optional.ofNullable(udpAdvertiseIpv6)
+                .map(Endpoint::toString)
+                .map(EndpointText::parseIpv6Destination)
+                .ifPresent(builder::udpAdvertiseIpv6);
+        Optional.ofNullable(quotaBytes).ifPresent(limitBytes -> builder.quota(new QuotaSettings(limitBytes, 1)));
         if (declaredPublic) {
             builder.reachability(Reachability.PUBLIC);
         }
@@ -111,14 +144,26 @@ final class RouterSettingsOptions {
         }
     }
 
+    /** Without the translation, picocli would add Java class names to the parser's message. */
+    private static <T> T parseOption(Function<String, T> parser, String text) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException exception) {
+            throw new TypeConversionException(exception.getMessage());
+        }
+    }
+
     static final class BandwidthConverter implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
-            try {
-                return SettingTexts.parseBandwidth(text);
-            } catch (IllegalArgumentException exception) {
-                throw new TypeConversionException(exception.getMessage());
-            }
+            return parseOption(SettingTexts::parseBandwidth, text);
+        }
+    }
+
+    static final class QuotaConverter implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return parseOption(SettingTexts::parseQuota, text);
         }
     }
 }

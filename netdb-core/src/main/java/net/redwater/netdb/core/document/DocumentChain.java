@@ -198,7 +198,7 @@ public final class DocumentChain {
         DestinationPolicy policy = DestinationPolicy.of(network);
         for (Contact seed : content.seeds()) {
             require(
-                    policy.isPermitted(seed.endpoint()),
+                    policy.isPermitted(seed.endpoint()) || policy.isPermittedIpv6Peer(seed.endpoint()),
                     () -> "seed " + seed.endpoint() + " does not have the founders' IP version and scope");
         }
         return index;

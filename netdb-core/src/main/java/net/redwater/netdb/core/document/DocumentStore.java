@@ -33,17 +33,19 @@ public final class DocumentStore {
 
     private List<ParameterChange> changes = List.of();
     private NetworkDefinition network;
+    private List<Contact> ipv6Seeds;
 
     /** Takes the later one of the stored chain and that of {@code file}. */
     public DocumentStore(Environment environment, NetworkDefinition file) {
         this.environment = environment;
         this.file = file;
         guard = new ChangeGuard(new ChangeSchedule(file.parameters(), List.of()));
-        network = file;
+        network = file.withSeeds(file.getDirectSeeds());
+        ipv6Seeds = file.seeds().stream().filter(file::isBridgeSeed).toList();
         if (file.operators() == null) {
             return;
         }
-        network = file.withChanges(() -> changes, environment.clock()::getWallTimeMillis);
+        network = network.withChanges(() -> changes, environment.clock()::getWallTimeMillis);
         DocumentChain fileChain = DocumentChain.of(environment.crypto(), file);
         environment.storage().load(Storage.Table.ROUTER_STATE, (key, row) -> {
             if (Arrays.equals(key, ROW_KEY)) {
@@ -127,13 +129,26 @@ public final class DocumentStore {
                 environment.clock().getWallTimeMillis());
         NetworkDocument document = newChain.findLatest();
         if (document != null) {
-            Map<Long, Contact> seedsByPosition = new LinkedHashMap<>();
-            Stream.concat(document.seeds().stream(), file.seeds().stream())
+            setSeeds(Stream.concat(document.seeds().stream(), file.seeds().stream())
                     .filter(seed -> !document.denylist().matches(seed))
-                    .forEach(seed -> seedsByPosition.putIfAbsent(seed.getPosition(), seed));
-            network =
-                    network.withSeeds(seedsByPosition.isEmpty() ? file.seeds() : List.copyOf(seedsByPosition.values()));
+                    .toList());
         }
+    }
+
+    /** A dual-stack floodfill may be a seed with each of its endpoints. */
+    private void setSeeds(List<Contact> seeds) {
+        Map<Long, Contact> seedsByPosition = new LinkedHashMap<>();
+        seeds.stream()
+                .filter(seed -> !file.isBridgeSeed(seed))
+                .forEach(seed -> seedsByPosition.putIfAbsent(seed.getPosition(), seed));
+        network = network.withSeeds(
+                seedsByPosition.isEmpty() ? file.getDirectSeeds() : List.copyOf(seedsByPosition.values()));
+        ipv6Seeds = seeds.stream().filter(file::isBridgeSeed).distinct().toList();
+    }
+
+    /** Returns the seeds through which a router without IPv4 joins an IPv4 network. {@link #getNetwork} has the others. */
+    public List<Contact> getIpv6Seeds() {
+        return ipv6Seeds;
     }
 
     /** A row that is damaged, or that other keys than the network file's have signed, is ignored. Polls bring the chain again. */

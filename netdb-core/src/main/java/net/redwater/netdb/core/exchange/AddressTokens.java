@@ -7,7 +7,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /** Issues and checks the tokens by which a fan-out proves that it receives at its source address (R13). Stateless. */
-final class AddressTokens {
+public final class AddressTokens {
     /** A token is valid for at least this long, and at most twice as long or until its issuer restarts. */
     static final long LIFETIME_MILLIS = 10 * 60_000;
 
@@ -20,17 +20,17 @@ final class AddressTokens {
     /** Keeps the times at which tokens change from revealing the monotonic clock. */
     private final long phaseMillis;
 
-    AddressTokens(Environment environment) {
+    public AddressTokens(Environment environment) {
         this.environment = environment;
         key = environment.generateRandomBytes(CryptoSuite.KEY_BYTES);
         phaseMillis = environment.random().nextLong(LIFETIME_MILLIS);
     }
 
-    long issueToken(Endpoint source) {
+    public long issueToken(Endpoint source) {
         return computeToken(source, getPeriod());
     }
 
-    boolean isValid(Endpoint source, long token) {
+    public boolean isValid(Endpoint source, long token) {
         long period = getPeriod();
         return token != NONE && (token == computeToken(source, period) || token == computeToken(source, period - 1));
     }

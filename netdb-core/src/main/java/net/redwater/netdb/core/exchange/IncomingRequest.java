@@ -13,6 +13,11 @@ public interface IncomingRequest {
     /** Returns the datagram's source, which proves no role: it may be a last relay's, or spoofed unless an upload has arrived. */
     Endpoint getSource();
 
+    /** Returns whether a bridge has forwarded the query, so that {@link #getSource} says nothing about its sender. */
+    default boolean isBridged() {
+        return false;
+    }
+
     /** Returns the public key whose holder has encrypted this query. */
     byte[] getSessionKey();
 

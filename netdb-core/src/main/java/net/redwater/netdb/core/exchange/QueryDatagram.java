@@ -37,6 +37,9 @@ record QueryDatagram(
     /** The upload's fragments follow the query without an UPLOAD_REQUEST. */
     static final int UPLOAD_FOLLOWS_FLAG = 8;
 
+    /** A bridge has forwarded the query, so its source is not the sender's address. */
+    static final int BRIDGED_FLAG = 32;
+
     /** Set by the encoding alone. */
     private static final int HAS_UPLOAD_FLAG = 16;
 
@@ -58,7 +61,7 @@ record QueryDatagram(
         int queryId = reader.readInt();
         byte[] ephemeralKey = reader.readBytes(CryptoSuite.KEY_BYTES);
         Priority priority = Priority.read(reader);
-        int flags = reader.readBoundedU8("query flags", 2 * HAS_UPLOAD_FLAG - 1);
+        int flags = reader.readBoundedU8("query flags", 2 * BRIDGED_FLAG - 1);
         boolean hasUpload = (flags & HAS_UPLOAD_FLAG) != 0;
         long nonce = reader.readLong();
         long token = hasUpload || (flags & PULL_FLAG) != 0 ? reader.readLong() : AddressTokens.NONE;

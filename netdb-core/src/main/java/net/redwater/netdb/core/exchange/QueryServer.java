@@ -74,7 +74,11 @@ final class QueryServer {
         boolean isRelayed = QueryNonces.isExpiring(datagram.nonce());
         boolean admitted = (!isRelayed || relayedQueryLimit.admitRequest(source, datagram.getRank()))
                 && context.loadControl()
-                        .submitQuery(source, datagram.priority(), isRelayed, () -> serveQuery(source, datagram));
+                        .submitQuery(
+                                source,
+                                datagram.priority(),
+                                isRelayed || datagram.hasFlag(QueryDatagram.BRIDGED_FLAG),
+                                () -> serveQuery(source, datagram));
         if (!admitted) {
             context.refusals().sendBusy(source, datagram.queryId(), false);
         }
@@ -125,6 +129,9 @@ final class QueryServer {
         RequestType type = RequestType.of(query.getPayload());
         if (isRelayed && !type.isRelayable()) {
             throw new UnsupportedMessageException("a request of type " + type + " has come through a tunnel");
+        }
+        if (query.isBridged() && !type.isBridgeable()) {
+            throw new UnsupportedMessageException("a request of type " + type + " has come through a bridge");
         }
         RequestHandler handler = handlers.get(type);
         if (handler != null) {

@@ -7,6 +7,7 @@ import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.overload.Flow;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.overload.Priority;
+import net.redwater.netdb.core.overload.TrafficClass;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.DatagramType;
@@ -89,6 +90,11 @@ final class ServedQuery implements IncomingRequest {
     }
 
     @Override
+    public boolean isBridged() {
+        return query.hasFlag(QueryDatagram.BRIDGED_FLAG);
+    }
+
+    @Override
     public Endpoint getSource() {
         return source;
     }
@@ -121,8 +127,7 @@ final class ServedQuery implements IncomingRequest {
     @Override
     public boolean requestAdmission(long key) {
         LoadControl loadControl = context.loadControl();
-        flow = loadControl.createFlow(
-                loadControl.classifyReply(RequestType.of(getPayload()), source, false), key, source);
+        flow = loadControl.createFlow(classifyReply(false), key, source);
         shed = !admitOrRefuse(flow);
         return !shed;
     }
@@ -359,9 +364,16 @@ final class ServedQuery implements IncomingRequest {
     private Flow getFlow() {
         if (flow == null) {
             LoadControl loadControl = context.loadControl();
-            flow = loadControl.createFlow(
-                    loadControl.classifyReply(RequestType.of(getPayload()), source, attachment != null), source);
+            flow = loadControl.createFlow(classifyReply(attachment != null), source);
         }
         return flow;
+    }
+
+    /** A bridged query gets no share that is reserved for the bridge as a floodfill. */
+    private TrafficClass classifyReply(boolean hasAttachment) {
+        RequestType type = RequestType.of(getPayload());
+        return isBridged()
+                ? TrafficClass.of(type, hasAttachment)
+                : context.loadControl().classifyReply(type, source, hasAttachment);
     }
 }

@@ -251,6 +251,11 @@ public final class Membership implements MembershipView, RequestHandler {
         }
     }
 
+    /** Polls at once, because the path to the floodfills has changed. */
+    public void restartPolling() {
+        refresher.restartPolling();
+    }
+
     /** Tells the routers that poll this one that it has restarted with an empty record store. */
     public void reportRecordLoss() {
         server.reportRecordLoss();
@@ -526,7 +531,12 @@ public final class Membership implements MembershipView, RequestHandler {
     @Override
     public void handleRequest(IncomingRequest request) {
         ByteReader reader = RequestType.createReader(request.getPayload());
-        switch (MembershipMessage.read(reader)) {
+        MembershipMessage message = MembershipMessage.read(reader);
+        if (request.isBridged() && message.dependsOnSource()) {
+            request.refuse(MembershipMessage.EMPTY_PAYLOAD);
+            return;
+        }
+        switch (message) {
             case POLL -> server.handlePoll(request, reader);
             case GET_DELTA -> server.handleDeltaRequest(request, reader);
             case GET_MANIFEST -> server.handleManifestRequest(request, reader);

@@ -4,6 +4,7 @@ import net.redwater.netdb.core.routing.DestinationPolicy;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Metrics;
 import net.redwater.netdb.core.runtime.Transport;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 
 /** The transport through which a router sends everything. It drops datagrams to addresses that the policy forbids. */
@@ -22,7 +23,9 @@ final class DestinationFilter implements Transport {
 
     @Override
     public void send(Endpoint destination, byte[] datagram) {
-        if (isPermitted(destination)) {
+        if (isPermitted(destination)
+                || (policy.isPermittedIpv6Peer(destination)
+                        && DatagramType.of(datagram).isTunnelTraffic())) {
             transport.send(destination, datagram);
         } else {
             droppedCounter.increment();

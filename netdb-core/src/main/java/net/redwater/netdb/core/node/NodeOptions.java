@@ -28,6 +28,7 @@ public record NodeOptions(
         int maxRecordCount,
         long heapBytes,
         int firstHopCount,
+        ConnectionOptions connection,
         MembershipCache membershipCache) {
     public static final long UNLIMITED_BANDWIDTH = LoadControl.UNLIMITED_BANDWIDTH;
 
@@ -52,6 +53,7 @@ public record NodeOptions(
                 maxRecordCount,
                 StoreLimits.DEFAULT_HEAP_BYTES,
                 TunnelManager.MIN_FIRST_HOP_COUNT,
+                ConnectionOptions.NONE,
                 membershipCache);
     }
 
@@ -76,6 +78,21 @@ public record NodeOptions(
                 maxRecordCount,
                 newHeapBytes,
                 firstHopCount,
+                connection,
+                membershipCache);
+    }
+
+    public NodeOptions withConnection(ConnectionOptions newConnection) {
+        return new NodeOptions(
+                endpoint,
+                endpointFixed,
+                reachability,
+                floodfillMode,
+                bandwidthBytesPerSecond,
+                maxRecordCount,
+                heapBytes,
+                firstHopCount,
+                newConnection,
                 membershipCache);
     }
 }

@@ -30,7 +30,8 @@ public record NodeStatus(
         int transitTunnelCount,
         int storedRecordCount,
         ProtocolStatus protocol,
-        DocumentStatus document) {
+        DocumentStatus document,
+        ConnectionStatus connection) {
     /** The most that a router does for others. */
     public enum Role {
         CLIENT,
@@ -70,6 +71,7 @@ public record NodeStatus(
                 transitTunnelCount,
                 storedRecordCount,
                 protocol,
-                document);
+                document,
+                connection);
     }
 }

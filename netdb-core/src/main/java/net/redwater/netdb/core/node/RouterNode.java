@@ -8,6 +8,9 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import net.redwater.netdb.core.bridge.DualStack;
+import net.redwater.netdb.core.bridge.Ipv6Field;
 import net.redwater.netdb.core.audit.Auditor;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.ClientLimits;
@@ -32,6 +35,7 @@ import net.redwater.netdb.core.presence.Presence;
 import net.redwater.netdb.core.presence.PresenceSettings;
 import net.redwater.netdb.core.presence.PresenceStatus;
 import net.redwater.netdb.core.presence.RecentDestinations;
+import net.redwater.netdb.core.quota.TrafficQuota;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -55,6 +59,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.Envelope;
 import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One router's protocol logic. The host delivers datagrams to {@link #handleDatagram} and runs the timers and storage
@@ -69,6 +74,9 @@ public final class RouterNode {
     private final RouterIdentity identity;
     private final RecordKey routerKey;
     private final Interceptors interceptors;
+    private final DestinationPolicy destinationPolicy;
+    private final DualStack dualStack;
+    private final @Nullable TrafficQuota quota;
     private final Exchange exchange;
     private final NetworkClock clock;
     private final Membership membership;
@@ -97,8 +105,15 @@ public final class RouterNode {
         network = documentStore.getNetwork();
         NetworkParameters parameters = network.parameters();
         Environment metered = WorkMetrics.meterEnvironment(hostEnvironment);
+        ConnectionOptions connection = options.connection();
+        quota = connection.quota() == null
+                ? null
+                : new TrafficQuota(metered.withRandomStream("quota"), connection.quota(), this::handleConnectionChange);
         RecentDestinations destinations = new RecentDestinations(
-                metered.withTransport(new LocalDelivery(metered, this::isOwnEndpoint, this::handleDatagram)),
+                metered.withTransport(new LocalDelivery(
+                        quota == null ? metered : metered.withTransport(quota),
+                        this::isOwnEndpoint,
+                        this::dispatchDatagram)),
                 parameters,
                 options.reachability());
         LoadControl loadControl = new LoadControl(
@@ -106,9 +121,16 @@ public final class RouterNode {
                 parameters,
                 options.bandwidthBytesPerSecond(),
                 source -> getMembership().hasFloodfillAt(source));
+        destinationPolicy = DestinationPolicy.of(network);
+        dualStack = new DualStack(
+                metered.withRandomStream("bridge"),
+                network,
+                connection.ipv6Endpoint(),
+                loadControl,
+                this::getMembership,
+                this::handleIpVersionChange);
         environment = metered.withStorage(loadControl.getStorage())
-                .withTransport(new DestinationFilter(
-                        loadControl.getTransport(), DestinationPolicy.of(network), metered.metrics()));
+                .withTransport(new DestinationFilter(dualStack.getTransport(), destinationPolicy, metered.metrics()));
 
         this.interceptors = interceptors;
         this.identity = identity;
@@ -130,7 +152,8 @@ public final class RouterNode {
                 loadControl,
                 loadControl.getRedundancyBudget(),
                 options.membershipCache());
-        membership.setOwnExtensions(interceptors.interceptOwnExtensions(membership.getOwnExtensions()));
+        membership.setOwnExtensions(interceptors.interceptOwnExtensions(
+                Ipv6Field.addEndpoint(membership.getOwnExtensions(), connection.ipv6Endpoint())));
         exchange.setOwnVersions(membership.getProtocolStatus().supportedVersions());
         exchange.setMedianLagSupplier(membership::getMedianLagMillis);
         floodfillServer = new FloodfillServer(
@@ -163,12 +186,15 @@ public final class RouterNode {
                         options.endpointFixed(),
                         options.reachability(),
                         options.floodfillMode(),
-                        options.bandwidthBytesPerSecond()),
+                        options.bandwidthBytesPerSecond(),
+                        connection.ipv6Endpoint()),
                 membership,
                 directChannel,
                 loadControl,
                 destinations,
                 ownRecord,
+                dualStack,
+                quota,
                 () -> computeRoutingKey(routerKey));
         tunnelManager = new TunnelManager(
                 environment.withRandomStream("tunnel"),
@@ -178,6 +204,7 @@ public final class RouterNode {
                 exchange,
                 membership,
                 options.firstHopCount());
+        tunnelManager.setRelayCondition(() -> getRelayState() == TrafficQuota.State.SERVING);
         auditor = new Auditor(
                 environment.withRandomStream("audit"),
                 network,
@@ -227,6 +254,9 @@ public final class RouterNode {
             presence.requestPublish();
         });
         presence.start();
+        if (quota != null) {
+            quota.start();
+        }
         auditor.start();
     }
 
@@ -247,7 +277,14 @@ public final class RouterNode {
     }
 
     public void handleDatagram(Endpoint source, byte[] receivedBytes) {
-        if (!environment.transport().isPermitted(source)) {
+        if (quota != null) {
+            quota.countDatagram(source, receivedBytes);
+        }
+        dispatchDatagram(source, receivedBytes);
+    }
+
+    private void dispatchDatagram(Endpoint peer, byte[] receivedBytes) {
+        if (!destinationPolicy.isPermitted(peer) && !destinationPolicy.isPermittedIpv6Peer(peer)) {
             forbiddenSourceCounter.increment();
             return;
         }
@@ -255,6 +292,11 @@ public final class RouterNode {
             // No field of a datagram is known yet. None is passed on, so none can mark a tunnel (R11).
             byte[] datagram = Envelope.decode(receivedBytes).message();
             DatagramType type = DatagramType.of(datagram);
+            Endpoint source = dualStack.resolveSender(peer, type, datagram);
+            if (source == null
+                    || (type == DatagramType.BUILD_REQUEST && getRelayState() == TrafficQuota.State.SUSPENDED)) {
+                return;
+            }
             if (type.isTunnelTraffic()) {
                 tunnelManager.handleDatagram(source, type, datagram);
             } else if (type == DatagramType.NETWORK_ID_REQUEST || type == DatagramType.NETWORK_ID_REPLY) {
@@ -361,12 +403,21 @@ public final class RouterNode {
 
     /** Returns a network file with the latest documents, and with seniors of the table as its seeds. */
     public NetworkDefinition exportNetwork() {
-        return membership.getDocuments().exportNetwork(position -> !membership.isSilent(position));
+        NetworkDefinition exported =
+                membership.getDocuments().exportNetwork(position -> !membership.isSilent(position));
+        return exported.withSeeds(
+                Stream.concat(exported.seeds().stream(), dualStack.getDirectory().exportSeeds().stream())
+                        .toList());
     }
 
     /** Returns the endpoints at which this router asks others to reach it. Its requests should leave from their addresses. */
     public List<Endpoint> getAdvertisedEndpoints() {
         return presence.getAdvertisedEndpoints();
+    }
+
+    /** Returns whether this router uses an IPv4 network over IPv6. */
+    public boolean isBridged() {
+        return dualStack.isBridged();
     }
 
     public Membership getMembership() {
@@ -403,7 +454,8 @@ public final class RouterNode {
                 tunnelStatus.relayedTunnelCount(),
                 getStoredRecords().size(),
                 membership.getProtocolStatus(),
-                membership.getDocuments().getStatus());
+                membership.getDocuments().getStatus(),
+                new ConnectionStatus(dualStack.getBridgeCount(), quota == null ? null : quota.getStatus()));
     }
 
     private List<String> findProblems(long clockOffsetMillis) {
@@ -458,6 +510,24 @@ public final class RouterNode {
                     + (clockOffsetMillis > 0 ? "ahead of" : "behind") + " the network's; correct the system time.");
         }
         return problems;
+    }
+
+    private void handleIpVersionChange() {
+        if (dualStack.isBridged()) {
+            membership.restartPolling();
+        }
+        handleConnectionChange();
+    }
+
+    private void handleConnectionChange() {
+        presence.handleConnectionChange();
+    }
+
+    /** Routers build tunnels through any member of the table, so a floodfill relays until it has been removed. */
+    private TrafficQuota.State getRelayState() {
+        return quota == null || membership.getTable().contains(routerKey)
+                ? TrafficQuota.State.SERVING
+                : quota.getState();
     }
 
     private boolean isOwnEndpoint(Endpoint endpoint) {

@@ -35,7 +35,7 @@ public enum TrafficClass {
         this.borrowThresholdMillis = borrowThresholdMillis;
     }
 
-    static TrafficClass of(RequestType type, boolean hasAttachment) {
+    public static TrafficClass of(RequestType type, boolean hasAttachment) {
         return switch (type) {
             case LOOKUP -> LOOKUP;
             case STORE -> STORE;

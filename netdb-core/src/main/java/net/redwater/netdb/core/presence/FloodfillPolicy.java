@@ -1,12 +1,19 @@
 package net.redwater.netdb.core.presence;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import net.redwater.netdb.core.quota.QuotaStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a router volunteers as a floodfill. */
 record FloodfillPolicy(FloodfillMode mode, long bandwidthBytesPerSecond, long maxClockSkewMillis) {
     private static final long MIN_BANDWIDTH_BYTES_PER_SECOND = 128_000;
+
+    /** A floodfill that uses up its quota loses its age, and its replicas must copy its records, in every month. */
+    private static final long MIN_QUOTA_BYTES = 300_000_000_000L;
+
     private static final long MIN_UPTIME_MILLIS = Duration.ofHours(2).toMillis();
 
     /**
@@ -24,6 +31,23 @@ record FloodfillPolicy(FloodfillMode mode, long bandwidthBytesPerSecond, long ma
             long clockOffsetMillis) {}
 
     record Decision(boolean volunteer, String reason) {}
+
+    /** Returns null unless {@code quota} keeps the router from volunteering. */
+    @Nullable
+    Decision checkQuota(QuotaStatus quota, boolean optedIn) {
+        if (quota.isSuspended()) {
+            return new Decision(
+                    false,
+                    "the monthly traffic quota was used up, so this router serves no one until "
+                            + Instant.ofEpochMilli(quota.resumeAtMillis()).truncatedTo(ChronoUnit.MINUTES));
+        }
+        return mode == FloodfillMode.AUTO && !optedIn && quota.limitBytes() < MIN_QUOTA_BYTES
+                ? new Decision(
+                        false,
+                        "floodfill = \"auto\", but the monthly traffic quota is below the required "
+                                + MIN_QUOTA_BYTES / 1_000_000_000 + " GB")
+                : null;
+    }
 
     Decision makeDecision(Observations observations) {
         String setting = "floodfill = \"" + mode.name().toLowerCase(Locale.ROOT) + "\"";

@@ -3,16 +3,19 @@ package net.redwater.netdb.core.presence;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.bridge.DualStack;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.membership.FloodfillState;
 import net.redwater.netdb.core.membership.Membership;
 import net.redwater.netdb.core.overload.LoadControl;
+import net.redwater.netdb.core.quota.TrafficQuota;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
@@ -24,6 +27,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.RelaySource;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.Extensions;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,8 @@ public final class Presence implements RelaySource {
     private final PresenceSettings settings;
     private final Membership membership;
     private final OwnRecord ownRecord;
+    private final DualStack dualStack;
+    private final @Nullable TrafficQuota quota;
     private final FloodfillPolicy policy;
     private final RelaySampler sampler;
     private final ReachabilityMonitor monitor;
@@ -67,10 +73,14 @@ public final class Presence implements RelaySource {
             LoadControl loadControl,
             RecentDestinations recentDestinations,
             OwnRecord ownRecord,
+            DualStack dualStack,
+            @Nullable TrafficQuota quota,
             Supplier<RoutingKey> routingKeySupplier) {
         this.settings = settings;
         this.membership = membership;
         this.ownRecord = ownRecord;
+        this.dualStack = dualStack;
+        this.quota = quota;
         context = new PresenceContext(
                 environment,
                 parameters,
@@ -81,8 +91,9 @@ public final class Presence implements RelaySource {
                 loadControl.getRedundancyBudget());
         policy = new FloodfillPolicy(
                 settings.floodfillMode(), settings.bandwidthBytesPerSecond(), parameters.maxClockSkewMillis());
-        sampler = new RelaySampler(context);
-        monitor = new ReachabilityMonitor(context, recentDestinations, this::isDialBackUseful, this::updateRole);
+        sampler = new RelaySampler(context, dualStack.getDirectory()::recordSample);
+        monitor = new ReachabilityMonitor(
+                context, recentDestinations, dualStack::isBridged, this::isDialBackUseful, this::updateRole);
         if (settings.reachability() == Reachability.PUBLIC) {
             monitor.enableRetesting();
         }
@@ -119,6 +130,28 @@ public final class Presence implements RelaySource {
         return sampler.getRelays();
     }
 
+    @Override
+    public List<Contact> getFirstHopCandidates() {
+        return dualStack.selectFirstHopCandidates(getRelays());
+    }
+
+    @Override
+    public boolean isReachable(Contact relay) {
+        return dualStack.isReachable(relay);
+    }
+
+    @Override
+    public Endpoint selectLinkEndpoint(Contact firstHop) {
+        return dualStack.selectLinkEndpoint(firstHop);
+    }
+
+    /** Call it when the router has lost or regained IPv4, and when its quota has suspended or resumed its service. */
+    public void handleConnectionChange() {
+        if (isStarted) {
+            updateRole();
+        }
+    }
+
     /** Publishes the router's record with {@code newOptions}: now, or once its endpoint is known. {@code listener} gets each result. */
     public void setOptions(Map<String, String> newOptions, Consumer<OperationResult> listener) {
         options = newOptions;
@@ -150,9 +183,10 @@ public final class Presence implements RelaySource {
         return endpoint.equals(ownEndpoint);
     }
 
-    /** Returns the configured endpoint, or else the discovered one while it is advertised. */
+    /** Returns the configured endpoints, and a discovered one while it is advertised. */
     public List<Endpoint> getAdvertisedEndpoints() {
-        return Stream.ofNullable(settings.endpointFixed() ? settings.endpoint() : ownEndpoint)
+        return Stream.of(settings.endpointFixed() ? settings.endpoint() : ownEndpoint, settings.ipv6Endpoint())
+                .filter(Objects::nonNull)
                 .toList();
     }
 
@@ -203,8 +237,12 @@ public final class Presence implements RelaySource {
             optedInEndpoint = null;
             membership.optOut();
         }
-        if (joined && (endpoint != null || monitor.isTested() || !settings.requiresAddressDiscovery())) {
-            publishIfChanged(new Advertisement(endpoint, volunteer));
+        if (joined
+                && (endpoint != null
+                        || monitor.isTested()
+                        || !settings.requiresAddressDiscovery()
+                        || dualStack.isBridged())) {
+            publishIfChanged(new Advertisement(isSuspended() ? null : endpoint, volunteer));
         }
     }
 
@@ -236,13 +274,28 @@ public final class Presence implements RelaySource {
                 current.endpoint(),
                 current.floodfill(),
                 options,
-                membership.getOwnExtensions());
+                // A router that serves no one publishes no address.
+                current.endpoint() == null
+                        ? membership.getOwnExtensions().withoutField(Extensions.IPV6_ENDPOINT_TAG)
+                        : membership.getOwnExtensions());
         OwnRecord.Cause cause = pendingCause;
         pendingCause = OwnRecord.Cause.HOST_EVENT;
         ownRecord.publishRecord(record, cause, resultListener);
     }
 
+    private boolean isSuspended() {
+        return quota != null && quota.getState() != TrafficQuota.State.SERVING;
+    }
+
     private FloodfillPolicy.Decision makeDecision() {
+        if (dualStack.isBridged()) {
+            return new FloodfillPolicy.Decision(
+                    false, "IPv4 does not work, so this router uses the network through dual-stack routers");
+        }
+        FloodfillPolicy.Decision refusal = quota == null ? null : policy.checkQuota(quota.getStatus(), isOptedIn());
+        if (refusal != null) {
+            return refusal;
+        }
         // The full status is costly, and only the automatic mode reads the offset.
         long clockOffsetMillis = settings.floodfillMode() == FloodfillMode.AUTO
                 ? membership.getStatus().clockOffsetMillis().orElse(0)
@@ -276,6 +329,9 @@ public final class Presence implements RelaySource {
     }
 
     private Reachability getReachability() {
+        if (dualStack.isBridged()) {
+            return Reachability.FIREWALLED;
+        }
         if (isDialBackNeeded()) {
             return monitor.getReachability();
         }

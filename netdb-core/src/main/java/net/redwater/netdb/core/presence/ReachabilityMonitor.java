@@ -35,6 +35,7 @@ final class ReachabilityMonitor {
     private final PresenceContext context;
     private final RecentDestinations recentDestinations;
     private final BooleanSupplier dialBackNeeded;
+    private final BooleanSupplier isBridged;
     private final Runnable listener;
 
     private final Backoff backoff;
@@ -54,11 +55,13 @@ final class ReachabilityMonitor {
     ReachabilityMonitor(
             PresenceContext context,
             RecentDestinations recentDestinations,
+            BooleanSupplier isBridged,
             BooleanSupplier dialBackNeeded,
             Runnable listener) {
         this.context = context;
         this.recentDestinations = recentDestinations;
         this.dialBackNeeded = dialBackNeeded;
+        this.isBridged = isBridged;
         this.listener = listener;
         backoff = new Backoff(context.environment().random(), INITIAL_RETRY_MILLIS, ADDRESS_INTERVAL_MILLIS);
     }
@@ -131,6 +134,10 @@ final class ReachabilityMonitor {
     }
 
     private void queryObservers(List<Contact> observers, Consumer<List<Endpoint>> callback) {
+        if (isBridged.getAsBoolean()) {
+            context.schedule(backoff.generateDelayMillis(), this::queryAddress);
+            return;
+        }
         context.queryAll(
                 observers,
                 RequestType.ADDRESS_QUERY.createWriter().toByteArray(),

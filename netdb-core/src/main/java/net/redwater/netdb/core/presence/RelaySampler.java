@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.directory.RelayRecord;
 import net.redwater.netdb.core.directory.RelaySamples;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
@@ -46,13 +48,16 @@ final class RelaySampler implements RelaySource {
     private static final long URGENT_PERIOD_MILLIS = 30_000;
 
     private final PresenceContext context;
+    private final Consumer<List<RelayRecord>> sampleListener;
     private final RecordValidator validator;
     private final Backoff retryBackoff;
     private final Backoff earlyRefreshBackoff;
     private List<Contact> relays = List.of();
     private long startMillis;
 
-    RelaySampler(PresenceContext context) {
+    /** {@code sampleListener} gets the authentic records of each sample. */
+    RelaySampler(PresenceContext context, Consumer<List<RelayRecord>> sampleListener) {
+        this.sampleListener = sampleListener;
         this.context = context;
         retryBackoff = new Backoff(context.environment().random(), MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
         earlyRefreshBackoff =
@@ -114,9 +119,13 @@ final class RelaySampler implements RelaySource {
             return;
         }
         Map<RecordKey, Contact> sample = new LinkedHashMap<>();
-        attachments.forEach(
-                attachment -> RelaySamples.readRelays(context.environment(), validator, attachment, recordsPerSource)
-                        .forEach(relay -> sample.putIfAbsent(relay.contact().routerKey(), relay.contact())));
+        List<RelayRecord> records = attachments.stream()
+                .flatMap(attachment ->
+                        RelaySamples.readRelays(context.environment(), validator, attachment, recordsPerSource)
+                                .stream())
+                .toList();
+        records.forEach(relay -> sample.putIfAbsent(relay.contact().routerKey(), relay.contact()));
+        sampleListener.accept(records);
         sample.remove(context.identity().key());
         context.selectFloodfills(
                         MIN_SAMPLE_SIZE - sample.size(), floodfill -> !sample.containsKey(floodfill.routerKey()))

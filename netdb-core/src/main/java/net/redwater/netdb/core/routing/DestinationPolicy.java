@@ -26,4 +26,9 @@ public record DestinationPolicy(boolean ipv4, AddressScope minScope) {
     public boolean isPermitted(Endpoint destination) {
         return destination.isIpv4() == ipv4 && AddressScope.of(destination).compareTo(minScope) >= 0;
     }
+
+    /** Returns whether {@code endpoint} may be a first hop, a bridge or a client of either, which needs an IPv4 network. */
+    public boolean isPermittedIpv6Peer(Endpoint endpoint) {
+        return ipv4 && !endpoint.isIpv4() && AddressScope.of(endpoint).compareTo(minScope) >= 0;
+    }
 }

@@ -49,6 +49,22 @@ public record NetworkDefinition(
         this(parameters, epochSchedule, founders, seeds, recovery, null, List.of());
     }
 
+    /** Returns whether {@code seed} has an IPv6 address in an IPv4 network, and so is only a bridge. */
+    public boolean isBridgeSeed(Contact seed) {
+        return !seed.endpoint().isIpv4()
+                && !founders.isEmpty()
+                && founders.get(0).contact().endpoint().isIpv4();
+    }
+
+    /** Returns the seeds of the founders' IP version, or the founders if there are only bridges. */
+    public List<Contact> getDirectSeeds() {
+        List<Contact> directSeeds =
+                seeds.stream().filter(seed -> !isBridgeSeed(seed)).toList();
+        return directSeeds.isEmpty() && !seeds.isEmpty()
+                ? founders.stream().map(Floodfill::contact).toList()
+                : directSeeds;
+    }
+
     public NetworkDefinition withSeeds(List<Contact> newSeeds) {
         return new NetworkDefinition(parameters, epochSchedule, founders, newSeeds, recovery, operators, documents);
     }

@@ -65,7 +65,7 @@ final class RelaySelector {
      */
     @Nullable
     Contact selectFirstHop(List<Contact> currentHops, Set<Contact> suspectRelays) {
-        List<Contact> candidates = filterRelays(source.getRelays(), relay -> !currentHops.contains(relay));
+        List<Contact> candidates = filterRelays(source.getFirstHopCandidates(), relay -> !currentHops.contains(relay));
         candidates = preferRelays(candidates, this::isPlainRelay);
         candidates = preferRelays(candidates, relay -> isCompatible(relay, currentHops));
         return drawRelay(avoidRelays(candidates, suspectRelays));
@@ -122,8 +122,13 @@ final class RelaySelector {
     /** Returns one of {@code floodfills}, or else of {@code otherRelays}, that is none of {@code currentHops}, or null. */
     @Nullable
     Contact selectTemporaryHop(List<Contact> floodfills, List<Contact> otherRelays, List<Contact> currentHops) {
-        List<Contact> candidates = currentHops.containsAll(floodfills) ? otherRelays : floodfills;
-        return drawRelay(filterRelays(candidates, relay -> !currentHops.contains(relay)));
+        Predicate<Contact> isEligible = relay -> !currentHops.contains(relay) && source.isReachable(relay);
+        List<Contact> candidates = filterRelays(floodfills, isEligible);
+        return drawRelay(candidates.isEmpty() ? filterRelays(otherRelays, isEligible) : candidates);
+    }
+
+    Endpoint selectLinkEndpoint(Contact firstHop) {
+        return source.selectLinkEndpoint(firstHop);
     }
 
     /** Returns whether several {@code paths} all start at one floodfill, which none of them may then query (R11). */

@@ -40,7 +40,7 @@ final class TunnelBuild implements OutboundHandshake.Listener {
         path.firstHop().recordBuildRequest(startMillis);
         handshake = new OutboundHandshake(
                 context.links(),
-                path.getFirstRelay().endpoint(),
+                context.selector().selectLinkEndpoint(path.getFirstRelay()),
                 initiator.getLinkSecret(),
                 initiator.getRequestRecords(),
                 this);

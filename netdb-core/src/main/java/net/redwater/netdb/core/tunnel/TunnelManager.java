@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel;
 
+import java.util.function.BooleanSupplier;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
@@ -63,6 +64,11 @@ public final class TunnelManager {
         if (!context.links().dispatchDatagram(source, type, datagram) && type == DatagramType.BUILD_REQUEST) {
             relayService.handleBuildRequest(BuildRequest.decode(source, datagram));
         }
+    }
+
+    /** While {@code isRelaying} is false, this router refuses new tunnels of others. */
+    public void setRelayCondition(BooleanSupplier isRelaying) {
+        relayService.setRelayCondition(isRelaying);
     }
 
     /** Creates the pool of one client identity or service. */

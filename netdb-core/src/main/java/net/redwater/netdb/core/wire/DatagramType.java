@@ -12,6 +12,9 @@ public enum DatagramType {
     UPLOAD(6),
     BUSY(7),
     HOT_KEY_PUSH(8),
+    BRIDGE_HELLO(11),
+    BRIDGE_TOKEN(12),
+    BRIDGE_QUERY(13),
     NETWORK_ID_REQUEST(14),
     NETWORK_ID_REPLY(15),
 
@@ -66,13 +69,27 @@ public enum DatagramType {
         return code;
     }
 
-    /** Returns whether this type travels on the links of a tunnel; all other types but {@link #HOT_KEY_PUSH} belong to exchanges. */
+    /** Returns whether this type travels on the links of a tunnel. */
     public boolean isTunnelTraffic() {
         return code >= BUILD_REQUEST.code;
     }
 
     /** Returns whether the sender acts on its own initiative, and so answers no datagram that has reached one of its addresses. */
     public boolean isRequest() {
-        return this == QUERY || this == PULL || this == UPLOAD || this == BUILD_REQUEST;
+        return this == QUERY
+                || this == PULL
+                || this == UPLOAD
+                || this == BUILD_REQUEST
+                || this == BRIDGE_HELLO
+                || this == BRIDGE_QUERY;
+    }
+
+    /** Returns whether the target of a query sends this type. */
+    public boolean isReply() {
+        return this == REPLY || this == BUSY || this == ATTACHMENT || this == UPLOAD_REQUEST;
+    }
+
+    public boolean isBridgeTraffic() {
+        return this == BRIDGE_HELLO || this == BRIDGE_TOKEN || this == BRIDGE_QUERY;
     }
 }

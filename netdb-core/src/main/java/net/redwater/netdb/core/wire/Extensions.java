@@ -20,6 +20,9 @@ public final class Extensions {
     /** The sender's {@link VersionRange}. A tag has one meaning in all structures, and is never reused. */
     static final int VERSIONS_TAG = 1;
 
+    /** The IPv6 endpoint of a router of an IPv4 network. */
+    public static final int IPV6_ENDPOINT_TAG = 6;
+
     /** The voter's network document. */
     public static final int DOCUMENT_TAG = 8;
 
@@ -93,6 +96,16 @@ public final class Extensions {
                 .writeU8(tag)
                 .writeU8(value.length)
                 .writeBytes(value)
+                .writeBytes(encoding, endOffset, encoding.length - endOffset)
+                .toByteArray());
+    }
+
+    /** Returns these fields without that of {@code tag}. */
+    public Extensions withoutField(int tag) {
+        int offset = findOffset(tag);
+        int endOffset = findOffset(tag + 1);
+        return new Extensions(new ByteWriter(encoding.length)
+                .writeBytes(encoding, 0, offset)
                 .writeBytes(encoding, endOffset, encoding.length - endOffset)
                 .toByteArray());
     }

@@ -73,6 +73,11 @@ public enum RequestType {
         return this == LOOKUP || this == STORE || this == PROXY || this == RELAY_SAMPLE || this == RELAY_PING;
     }
 
+    /** Returns whether the type may come through a bridge: what a router needs that serves no one. */
+    public boolean isBridgeable() {
+        return isRelayable() || this == MEMBERSHIP || this == DOCUMENT;
+    }
+
     /** Returns whether the type is served only to floodfills, so that its sender must authenticate itself. */
     public boolean isForFloodfillsOnly() {
         return this == FLOOD

@@ -26,6 +26,7 @@ class ReachabilityTest {
     private final ReachabilityMonitor monitor = new ReachabilityMonitor(
             context,
             new RecentDestinations(context.environment(), context.parameters(), Reachability.UNKNOWN),
+            () -> false,
             () -> true,
             () -> {});
 

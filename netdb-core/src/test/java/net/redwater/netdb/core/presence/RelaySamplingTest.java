@@ -118,7 +118,7 @@ class RelaySamplingTest {
         network.floodfills
                 .subList(1, 7)
                 .forEach(source -> source.exchange().registerHandler(RequestType.RELAY_SAMPLE, request -> {}));
-        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)));
+        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)), records -> {});
 
         sampler.start();
         network.scheduler.advanceTime(1000);
@@ -276,7 +276,7 @@ class RelaySamplingTest {
     }
 
     private RelaySampler startSampler() {
-        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()));
+        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()), records -> {});
         sampler.start();
         return sampler;
     }

@@ -171,13 +171,7 @@ public final class DocumentFile {
                         NetworkFileMapper.mapOperators(root.get("operators").asSection()),
                         changes,
                         root.getInt("protocol_version", 0, NetworkDocument.MAX_PROTOCOL_VERSION, 0),
-                        NetworkFileMapper.mapContacts(
-                                seeds,
-                                seeds.isEmpty()
-                                        || seeds.get(0)
-                                                .parse(ContactText::parse)
-                                                .endpoint()
-                                                .isIpv4()),
+                        NetworkFileMapper.mapContacts(seeds, endpoint -> true),
                         new Denylist(
                                 parseList(root, "denied_routers", DocumentFile::parsePosition),
                                 parseList(root, "denied_addresses", DocumentFile::parseRange)),

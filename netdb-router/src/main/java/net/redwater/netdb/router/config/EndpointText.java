@@ -35,4 +35,14 @@ public final class EndpointText {
         }
         return endpoint;
     }
+
+    /** Like {@link #parseDestination}, for an IPv6 address. */
+    public static Endpoint parseIpv6Destination(String text) {
+        Endpoint endpoint = parseDestination(text);
+        if (endpoint.isIpv4()) {
+            throw new IllegalArgumentException(
+                    "expected an IPv6 address and port such as \"[2001:db8::1]:7650\", got \"" + text + "\"");
+        }
+        return endpoint;
+    }
 }

@@ -105,6 +105,7 @@ public final class NetworkFile {
                 address_prefix_rules = %s
 
                 # The floodfills that a new router asks first. If there are none, it asks the founders.
+                # In an IPv4 network, routers that have only IPv6 join through the seeds with an IPv6 address.
                 seeds = [
                 %s]
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
@@ -44,7 +46,7 @@ final class NetworkFileMapper {
         NetworkParameters parameters = mapParameters(root);
         List<Floodfill> founders = mapFounders(root);
         boolean ipv4 = founders.get(0).contact().endpoint().isIpv4();
-        List<Contact> seeds = mapContacts(root.getList("seeds"), ipv4);
+        List<Contact> seeds = mapContacts(root.getList("seeds"), endpoint -> ipv4 || !endpoint.isIpv4());
         NetworkDefinition network = new NetworkDefinition(
                 parameters,
                 mapRotation(root, parameters),
@@ -138,8 +140,8 @@ final class NetworkFileMapper {
         }
         List<TomlValue> values =
                 sections.stream().map(section -> section.get("contact")).toList();
-        List<Contact> contacts = mapContacts(
-                values, values.get(0).parse(ContactText::parse).endpoint().isIpv4());
+        boolean ipv4 = values.get(0).parse(ContactText::parse).endpoint().isIpv4();
+        List<Contact> contacts = mapContacts(values, endpoint -> endpoint.isIpv4() == ipv4);
         return IntStream.range(0, sections.size())
                 .mapToObj(index -> new Floodfill(
                         contacts.get(index),
@@ -147,19 +149,21 @@ final class NetworkFileMapper {
                 .toList();
     }
 
-    static List<Contact> mapContacts(List<TomlValue> values, boolean ipv4) {
+    /** A router may be listed once for each IP version. */
+    static List<Contact> mapContacts(List<TomlValue> values, Predicate<Endpoint> hasPermittedIpVersion) {
         List<Contact> contacts = new ArrayList<>();
-        Set<Long> positions = new HashSet<>();
+        Set<Map.Entry<Long, Boolean>> positions = new HashSet<>();
         Set<Endpoint> endpoints = new HashSet<>();
         for (TomlValue value : values) {
             Contact contact = value.parse(ContactText::parse);
-            if (!positions.add(contact.getPosition())) {
+            if (!positions.add(
+                    Map.entry(contact.getPosition(), contact.endpoint().isIpv4()))) {
                 throw value.createError("router key " + contact.routerKey() + " is listed twice");
             }
             if (!endpoints.add(contact.endpoint())) {
                 throw value.createError("address " + contact.endpoint() + " is listed twice");
             }
-            if (contact.endpoint().isIpv4() != ipv4) {
+            if (!hasPermittedIpVersion.test(contact.endpoint())) {
                 throw value.createError(
                         "address " + contact.endpoint() + " does not have the first founder's IP version");
             }

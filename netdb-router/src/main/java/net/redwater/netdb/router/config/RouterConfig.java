@@ -6,9 +6,11 @@ import java.util.Optional;
 import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.membership.roster.MembershipCache;
+import net.redwater.netdb.core.node.ConnectionOptions;
 import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.quota.QuotaSettings;
 import net.redwater.netdb.core.routing.DestinationPolicy;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.tunnel.TunnelManager;
@@ -27,6 +29,8 @@ import net.redwater.netdb.router.runtime.HostAddresses;
  * @param maxRecordCount how many records the router holds as a floodfill
  * @param firstHopCount how many relays carry this router's tunnels and see its address; more than 2 cost anonymity
  * @param apiHosts the host names other than {@code localhost} under which the HTTP API may be reached
+ * @param udpAdvertiseIpv6 where this router of an IPv4 network serves routers that have only IPv6
+ * @param quota the monthly traffic after which the router stops serving others
  */
 public record RouterConfig(
         Endpoint udpListen,
@@ -37,7 +41,9 @@ public record RouterConfig(
         int bandwidthKbytesPerSecond,
         int maxRecordCount,
         int firstHopCount,
-        List<String> apiHosts) {
+        List<String> apiHosts,
+        Optional<Endpoint> udpAdvertiseIpv6,
+        Optional<QuotaSettings> quota) {
     public static final int MIN_BANDWIDTH_KBYTES_PER_SECOND = 16;
     public static final int MIN_RECORD_COUNT = 1;
 
@@ -82,6 +88,14 @@ public record RouterConfig(
                                 + ", but the network's routers send only to scope " + policy.minScope() + " or wider");
             }
         });
+        udpAdvertiseIpv6
+                .filter(endpoint -> !policy.isPermittedIpv6Peer(endpoint))
+                .ifPresent(endpoint -> {
+                    throw new IllegalArgumentException("udp_advertise_ipv6 is " + endpoint
+                            + (ipv4
+                                    ? ", expected an IPv6 address of scope " + policy.minScope() + " or wider"
+                                    : ", but the network itself uses IPv6; set udp_advertise instead"));
+                });
         if (udpListen.isWildcard()) {
             // Routers with different addresses of one host may share a port.
             if (udpAdvertise.filter(HostAddresses::isAssigned).isPresent()) {
@@ -110,6 +124,7 @@ public record RouterConfig(
                 maxRecordCount,
                 StoreLimits.DEFAULT_HEAP_BYTES,
                 firstHopCount,
+                new ConnectionOptions(udpAdvertiseIpv6.orElse(null), quota.orElse(null)),
                 membershipCache);
     }
 
@@ -142,6 +157,8 @@ public record RouterConfig(
         private int maxRecordCount = NodeOptions.DEFAULT_MAX_RECORD_COUNT;
         private int firstHopCount = TunnelManager.MIN_FIRST_HOP_COUNT;
         private List<String> apiHosts = List.of();
+        private Optional<Endpoint> udpAdvertiseIpv6 = Optional.empty();
+        private Optional<QuotaSettings> quota = Optional.empty();
 
         private Builder() {}
 
@@ -190,6 +207,16 @@ public record RouterConfig(
             return this;
         }
 
+        public Builder udpAdvertiseIpv6(Endpoint endpoint) {
+            udpAdvertiseIpv6 = Optional.of(endpoint);
+            return this;
+        }
+
+        public Builder quota(QuotaSettings settings) {
+            quota = Optional.of(settings);
+            return this;
+        }
+
         public RouterConfig build() {
             return new RouterConfig(
                     udpListen,
@@ -200,7 +227,9 @@ public record RouterConfig(
                     bandwidthKbytesPerSecond,
                     maxRecordCount,
                     firstHopCount,
-                    apiHosts);
+                    apiHosts,
+                    udpAdvertiseIpv6,
+                    quota);
         }
     }
 }

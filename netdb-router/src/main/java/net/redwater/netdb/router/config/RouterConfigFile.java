@@ -1,8 +1,10 @@
 package net.redwater.netdb.router.config;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.presence.Reachability;
+import net.redwater.netdb.core.quota.QuotaSettings;
 import net.redwater.netdb.core.tunnel.TunnelManager;
 import net.redwater.netdb.router.toml.TomlSection;
 
@@ -32,6 +34,12 @@ final class RouterConfigFile {
         root.find("udp_listen").ifPresent(value -> builder.udpListen(value.parse(EndpointText::parse)));
         root.find("udp_advertise")
                 .ifPresent(value -> builder.udpAdvertise(value.parse(EndpointText::parseDestination)));
+        root.find("udp_advertise_ipv6")
+                .ifPresent(value -> builder.udpAdvertiseIpv6(value.parse(EndpointText::parseIpv6Destination)));
+        Optional<Long> quotaBytes =
+                root.find("monthly_quota").map(value -> value.parseScalar(SettingTexts::parseQuota));
+        int resetDay = root.getInt("quota_reset_day", 1, QuotaSettings.MAX_RESET_DAY, 1);
+        quotaBytes.ifPresent(limitBytes -> builder.quota(new QuotaSettings(limitBytes, resetDay)));
         root.find("api_listen").ifPresent(value -> builder.apiListen(value.parse(EndpointText::parse)));
         builder.apiHosts(root.getList("api_hosts").stream()
                 .map(value -> value.parse(RouterConfig::parseHostName))
@@ -77,6 +85,13 @@ final class RouterConfigFile {
 
                 # Host names other than localhost under which they are reached, such as a container's name.
                 api_hosts = [%s]
+
+                # In an IPv4 network, an open IPv6 address of this host. It lets routers that have only IPv6 use the network.
+                %s
+
+                # After this much traffic in a month, sent and received, the router stops serving others until the
+                # next period. Its own calls keep working. A period begins on quota_reset_day, at 00:00 UTC.
+                %s
                 """.formatted(
                         formatEnum(config.floodfill()),
                         config.bandwidthKbytesPerSecond(),
@@ -93,7 +108,14 @@ final class RouterConfigFile {
                                         ? ReachabilitySetting.AUTO
                                         : config.reachability()),
                         config.apiListen(),
-                        config.apiHosts().stream().map(name -> '"' + name + '"').collect(Collectors.joining(", ")));
+                        config.apiHosts().stream().map(name -> '"' + name + '"').collect(Collectors.joining(", ")),
+                        config.udpAdvertiseIpv6()
+                                .map(endpoint -> "udp_advertise_ipv6 = \"" + endpoint + "\"")
+                                .orElse("# udp_advertise_ipv6 = \"[2001:db8::1]:7650\""),
+                        config.quota()
+                                .map(quota -> "monthly_quota = \"" + SettingTexts.formatQuota(quota.limitBytes())
+                                        + "\"\nquota_reset_day = " + quota.resetDay())
+                                .orElse("# monthly_quota = \"500 GB\"\n# quota_reset_day = 1"));
     }
 
     private static String formatEnum(Enum<?> constant) {

@@ -13,6 +13,7 @@ import net.redwater.netdb.core.wire.VersionRange;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.monitoring.Load;
 import net.redwater.netdb.router.monitoring.ProblemTexts;
+import net.redwater.netdb.router.monitoring.QuotaJson;
 
 /** The JSON form of a router's status. */
 final class StatusJson {
@@ -65,7 +66,9 @@ final class StatusJson {
         json.putObject("peers")
                 .put("floodfill_count", status.table().size())
                 .put("candidate_count", status.candidatePositions().size())
-                .put("relay_count", status.knownRelayCount());
+                .put("relay_count", status.knownRelayCount())
+                .put("bridge_count", status.connection().bridgeCount());
+        json.set("quota", QuotaJson.encodeQuota(status.connection().quota()));
         json.putObject("tunnels")
                 .put("own_count", status.tunnelCount())
                 .put("transit_count", status.transitTunnelCount());

@@ -111,7 +111,6 @@ public final class ConnectionDiagnosis {
     }
 
     private String describeResult(PathProbe.Result result) {
-        String ipVersion = DestinationPolicy.of(networkSource.get()).ipv4() ? "IPv4" : "IPv6";
         return switch (result) {
             case SAME_NETWORK ->
                 "The floodfills reply to other UDP ports of this host, but not to port "
@@ -126,8 +125,9 @@ public final class ConnectionDiagnosis {
             case HOST_UNREACHABLE ->
                 "No host of a seed or known floodfill is reachable. Check this host's connection; if it works, they have departed, so join with a current network file.";
             case NO_ROUTE ->
-                "This host has no " + ipVersion + " route to the floodfills, and the network uses only " + ipVersion
-                        + ". Check its connection and udp_listen.";
+                DestinationPolicy.of(networkSource.get()).ipv4()
+                        ? "This host has no IPv4 route to the floodfills, and none forwards its queries from IPv6. Check its connection and udp_listen. A host that has only IPv6 needs a network file with a running IPv6 seed."
+                        : "This host has no IPv6 route to the floodfills, and the network uses only IPv6. Check its connection and udp_listen.";
         };
     }
 }

@@ -40,6 +40,7 @@ final class ConsoleState {
                 .put("tunnel_count", status.tunnelCount())
                 .put("transit_tunnel_count", status.transitTunnelCount())
                 .put("record_count", status.storedRecordCount());
+        state.set("quota", QuotaJson.encodeQuota(status.connection().quota()));
         status.problems().stream().map(ProblemTexts::redactEndpoints).forEach(state.putArray("problems")::add);
 
         ObjectNode counters = state.putObject("counters").put("busy_results", operations.getBusyResultCount());

@@ -17,9 +17,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import net.redwater.netdb.core.membership.state.ProtocolStatus;
+import net.redwater.netdb.core.node.ConnectionStatus;
 import net.redwater.netdb.core.node.NodeStatus;
+import net.redwater.netdb.core.quota.QuotaStatus;
 import net.redwater.netdb.router.ListedFloodfill.ReplyState;
 
 /** Formats a router's state in the Prometheus text format. */
@@ -32,6 +35,7 @@ final class PrometheusText {
     static String format(RouterSnapshot snapshot, OperationMetrics operations) {
         List<MetricSnapshot> metrics = new ArrayList<>(operations.collectMetrics());
         metrics.addAll(createGauges(snapshot.getStatus()));
+        metrics.addAll(createConnectionGauges(snapshot.getStatus().connection()));
         metrics.addAll(createTableGauges(snapshot.table()));
         metrics.add(createGauge("bandwidth_limit_bytes_per_second", "The limit of the sending rate.", (double)
                 snapshot.bandwidthBytesPerSecond()));
@@ -51,6 +55,23 @@ final class PrometheusText {
             throw new UncheckedIOException(exception);
         }
         return output.toString(StandardCharsets.UTF_8);
+    }
+
+    private static List<MetricSnapshot> createConnectionGauges(ConnectionStatus connection) {
+        QuotaStatus quota = Objects.requireNonNullElse(connection.quota(), new QuotaStatus(0, 0, 0, 0));
+        return List.of(
+                createGauge(
+                        "bridges",
+                        "Floodfills that forward the queries of this router, which lacks IPv4.",
+                        connection.bridgeCount()),
+                createGauge("quota_limit_bytes", "The monthly traffic quota, or 0 without one.", (double)
+                        quota.limitBytes()),
+                createGauge(
+                        "quota_used_bytes", "The traffic of the quota's current period.", (double) quota.usedBytes()),
+                createGauge(
+                        "quota_suspended",
+                        "1 while the quota keeps this router from serving others.",
+                        quota.isSuspended() ? 1 : 0));
     }
 
     private static List<MetricSnapshot> createGauges(NodeStatus status) {

@@ -735,6 +735,15 @@ components:
             floodfill_count: { type: integer }
             candidate_count: { type: integer }
             relay_count: { type: integer }
+            bridge_count: { type: integer, description: Floodfills that forward the queries of a router without IPv4. }
+        quota:
+          description: The monthly traffic quota, or null without one.
+          type: [object, "null"]
+          properties:
+            limit_bytes: { type: integer, format: int64 }
+            used_bytes: { type: integer, format: int64, description: Sent and received in the current period. }
+            resets_at: { type: string, format: date-time, description: When the next period begins. }
+            suspended_until: { type: [string, "null"], format: date-time, description: Set while the router serves no one. }
         tunnels:
           type: object
           properties:

@@ -143,7 +143,7 @@ public final class RouterMachine {
         if (current == null || !link.acceptsFrom(sourceIndex, arrivalMicros)) {
             return;
         }
-        Endpoint source = addresses.getEndpoint(sourceIndex);
+        Endpoint source = addresses.getSourceEndpoint(sourceIndex, routerIndex);
         current.process()
                 .deliverDatagram(() -> tracer.runDatagramHandler(path, arrivalMicros, () -> {
                     if (misbehavior == null) {
@@ -165,7 +165,7 @@ public final class RouterMachine {
         if (queryRateMonitor != null) {
             queryRateMonitor.checkRate();
         }
-        int destinationIndex = addresses.findRouterIndex(destination);
+        int destinationIndex = addresses.findDestinationIndex(routerIndex, destination);
         if (destinationIndex < 0) {
             return;
         }

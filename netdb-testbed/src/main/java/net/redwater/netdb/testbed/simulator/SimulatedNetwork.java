@@ -141,6 +141,7 @@ public final class SimulatedNetwork {
         SimulatedRouter router = new SimulatedRouter(this, index, host.createRouterHost(index), identity, options);
         routers.add(router);
         routersByEndpoint.put(options.endpoint(), router);
+        routersByEndpoint.put(router.getIpv6Endpoint(), router);
         return router;
     }
 
@@ -248,6 +249,25 @@ public final class SimulatedNetwork {
         public int findRouterIndex(Endpoint endpoint) {
             SimulatedRouter router = routersByEndpoint.get(endpoint);
             return router == null ? -1 : router.getIndex();
+        }
+
+        @Override
+        public int findDestinationIndex(int sourceIndex, Endpoint destination) {
+            int index = findRouterIndex(destination);
+            return index >= 0 && destination.isIpv4() != needsIpv6(sourceIndex, index) ? index : -1;
+        }
+
+        @Override
+        public Endpoint getSourceEndpoint(int sourceIndex, int destinationIndex) {
+            return needsIpv6(sourceIndex, destinationIndex)
+                    ? routers.get(sourceIndex).getIpv6Endpoint()
+                    : getEndpoint(sourceIndex);
+        }
+
+        /** Two routers that have IPv4 have no IPv6 path, so that the routers of a datagram determine its IP version. */
+        private boolean needsIpv6(int firstIndex, int secondIndex) {
+            return routers.get(firstIndex).isIpv6Only()
+                    || routers.get(secondIndex).isIpv6Only();
         }
     }
 }

@@ -17,6 +17,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.runtime.Metrics;
+import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.RouterHost;
 import net.redwater.netdb.testbed.driver.RouterMachine;
 import net.redwater.netdb.testbed.history.NodeObserver;
@@ -34,6 +35,7 @@ public final class SimulatedRouter {
     private final Map<RecordKey, Publisher> publishers = new HashMap<>();
     private NodeOptions options;
     private long clockOffsetMillis;
+    private boolean ipv6Only;
     private int diskIndex;
     private int diskCount = 1;
 
@@ -66,6 +68,21 @@ public final class SimulatedRouter {
 
     public Contact getContact() {
         return Contact.of(identity, options.endpoint());
+    }
+
+    /** Returns the machine's IPv6 endpoint, in 3fff::/20, which the router advertises only if its options say so. */
+    public Endpoint getIpv6Endpoint() {
+        return new Endpoint(
+                (0x3fff0000L + index) << Integer.SIZE, 1, options.endpoint().port());
+    }
+
+    public boolean isIpv6Only() {
+        return ipv6Only;
+    }
+
+    /** Removes or restores the machine's IPv4 connection, at once. */
+    public void setIpv6Only(boolean ipv6Only) {
+        this.ipv6Only = ipv6Only;
     }
 
     /** Returns the running node, or throws {@link IllegalStateException} if the router is stopped. */

@@ -38,4 +38,9 @@ public enum MembershipMessage {
     public ByteWriter createWriter() {
         return RequestType.MEMBERSHIP.createWriter().writeU8(VALUES.indexOf(this));
     }
+
+    /** Returns whether the handler attributes the request to its source address. */
+    public boolean dependsOnSource() {
+        return this == ANNOUNCE || this == REPORT_ROSTER_LOSS;
+    }
 }

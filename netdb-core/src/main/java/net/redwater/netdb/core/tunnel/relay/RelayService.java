@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.tunnel.relay;
 
+import java.util.function.BooleanSupplier;
 import net.redwater.netdb.core.crypto.AgreementKeyPair;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.SealedRequest;
@@ -49,6 +50,7 @@ public final class RelayService {
     private final Counter acceptedCounter;
     private final Counter refusedCounter;
     private final Counter refusedCellCounter;
+    private BooleanSupplier isRelaying = () -> true;
     private long flowCount;
     private long terminatingTunnelCount;
 
@@ -95,7 +97,8 @@ public final class RelayService {
             return;
         }
         InboundHandshake inbound = new InboundHandshake(links, request, instruction.inboundSecret());
-        if (!tunnels.canAdmit(inbound.getPeer())
+        if (!isRelaying.getAsBoolean()
+                || !tunnels.canAdmit(inbound.getPeer())
                 || !createFlow(inbound.getPeer()).admitRequest(BUILD_RANK)
                 || !exchange.getLoadControl().admitRelayWork(BUILD_PRIORITY)) {
             refusedCounter.increment();
@@ -108,6 +111,10 @@ public final class RelayService {
         } else {
             addTunnel(new ExtendingTunnel(this, links, inbound, responder, nextHop));
         }
+    }
+
+    public void setRelayCondition(BooleanSupplier isRelaying) {
+        this.isRelaying = isRelaying;
     }
 
     public int getTunnelCount() {

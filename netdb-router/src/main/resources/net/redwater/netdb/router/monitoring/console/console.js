@@ -47,6 +47,14 @@ function describeUplink(state) {
   return `Sending ${formatNumber((100 * rate) / limit)}% of the limit of ${(limit / 1000).toLocaleString('en')} KB/s.`;
 }
 
+function describeQuota({ quota }) {
+  if (!quota) return '';
+  const usage = `${formatNumber((100 * quota.used_bytes) / quota.limit_bytes)}% of the monthly quota of ${(quota.limit_bytes / 1e9).toLocaleString('en')} GB is used.`;
+  return quota.suspended_until
+    ? `${usage} The router serves no one until ${quota.suspended_until}.`
+    : `${usage} It resets at ${quota.resets_at}.`;
+}
+
 function showFigures(state) {
   const { counters } = state;
   const probationMinutes = Math.ceil(state.probation_remaining_ms / 60_000);
@@ -64,6 +72,7 @@ function showFigures(state) {
     'floodfill-count': state.floodfill_count,
     'answering-count': `${state.answering_count} of ${state.answering_count + state.silent_count} asked`,
     uplink: describeUplink(state),
+    quota: describeQuota(state),
     'candidate-count': state.candidate_count,
     'relay-count': state.relay_count,
     'clock-offset': `The local clock differs from theirs by ${state.clock_offset_ms} ms.`,
