@@ -1,0 +1,28 @@
+# Routers without IPv4
+
+## Problem
+
+A host with only IPv6 could not join an IPv4 network. First hops are the easy half. A router also polls random floodfills, verifies its clock, samples relays and
+publishes its own record directly, and most floodfills have only IPv4.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Ask only dual-stack floodfills | If a tenth of the honest ones are, an attacker with 5% of the table has a third of these voters. The own record needs all of its replicas anyway. |
+| Send everything through tunnels | A tunnel needs a table, a sample and a verified time first. |
+| Send everything through a translating floodfill, tunnels too | It would see the origin's address and be a target of its queries (R11). |
+| Two contacts per router | One operator would count in two prefixes, and rosters would change their format. |
+| **Bridges for direct exchanges, and dual-stack first hops** | Chosen. Membership, quorums and stored formats are unchanged, since the IPv6 endpoint is an extension field. |
+
+## What the design had to avoid
+
+- Datagrams may be full, so a wrapper would need fragments. Only a query names its target; all other datagrams are matched by `query_id`, as in a NAT.
+- A client that chose the ID toward the floodfill could claim the bridge's own replies, and one that learned the floodfill's token could aim attachments at the bridge. The bridge rewrites both.
+- A bridged query has a floodfill's source address, which gives priority, and is what an announcement is attributed to. So the bridge marks it.
+- Detecting the IPv6 address would publish a further address of the operator, usually behind a firewall that no test covers. It is a setting.
+- The host's routes do not show whether IPv4 works, so silence decides.
+
+## Measurements
+
+In the simulator, with 16 floodfills, a lookup that is called at the start took 4.6 to 4.8 s in three runs, because the first poll had to time out. Restarting the poll at the first token made it 2.5 s (one run).
