@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
@@ -36,6 +37,7 @@ final class KeyBatcher {
     private final ProxyContext context;
     private final ProxiedKey key;
     private final ClosestGroupHealth closestGroup;
+    private final SeniorGroupHealth seniorGroup;
     private final BatchBackoff backoff;
     private List<PendingQuery> openBatch = new ArrayList<>();
     private long deadlineMillis;
@@ -51,6 +53,7 @@ final class KeyBatcher {
         this.context = context;
         key = new ProxiedKey(context, routingKey);
         closestGroup = new ClosestGroupHealth(context.environment().random());
+        seniorGroup = new SeniorGroupHealth(context.environment().random());
         backoff = new BatchBackoff(context.environment().random());
     }
 
@@ -95,7 +98,7 @@ final class KeyBatcher {
         ReplicaGroups groups = context.membership().getTable().getReplicas(key.routingKey);
         List<Quorum> quorums = closestGroup.isFailing()
                 ? List.of(QuorumPolicy.getGroupReadQuorum(groups.senior()))
-                : QuorumPolicy.getConfirmedReadQuorums(groups);
+                : seniorGroup.getQuorums(groups);
         List<Contact> rankedMembers = key.schedule.rankMembers(groups, nowMillis);
         long dueAtMillis = Math.min(
                 deadlineMillis,
@@ -169,6 +172,8 @@ final class KeyBatcher {
                                         groups,
                                         findResponsiveReplicas(groups, attestations),
                                         context.getMonotonicMillis());
+                                seniorGroup.recordBatch(
+                                        groups, quorums, attestations.keySet(), context.getMonotonicMillis());
                             }
                             backoff.recordResult(
                                     Quorum.areMet(quorums, attestations::containsKey), context.getMonotonicMillis());
@@ -181,19 +186,28 @@ final class KeyBatcher {
                         })
                 .start(quorums, rankedMembers, key.schedule.selectWithSurplus(quorums, rankedMembers, nowMillis));
         if (closestGroup.acquireProbe(nowMillis)) {
-            new AttestationCollector(
-                            context,
-                            key,
-                            groups,
-                            tree.getRoot(),
-                            false,
-                            attestations -> closestGroup.recordProbe(
-                                    groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis()))
-                    .start(
-                            List.of(QuorumPolicy.getGroupReadQuorum(groups.closest())),
-                            groups.closest(),
-                            groups.closest());
+            sendProbe(
+                    groups,
+                    tree,
+                    QuorumPolicy.getGroupReadQuorum(groups.closest()),
+                    attestations -> closestGroup.recordProbe(
+                            groups, findResponsiveReplicas(groups, attestations), context.getMonotonicMillis()));
         }
+        List<Contact> absentSeniors = seniorGroup.acquireProbeTargets(nowMillis);
+        if (!absentSeniors.isEmpty()) {
+            sendProbe(
+                    groups,
+                    tree,
+                    new Quorum(absentSeniors, 1),
+                    attestations -> seniorGroup.recordProbe(attestations.keySet()));
+        }
+    }
+
+    /** Asks all members of {@code quorum} for attestations that no query awaits. */
+    private void sendProbe(
+            ReplicaGroups groups, MerkleTree tree, Quorum quorum, Consumer<Map<Contact, Attestation>> callback) {
+        new AttestationCollector(context, key, groups, tree.getRoot(), false, callback)
+                .start(List.of(quorum), quorum.members(), quorum.members());
     }
 
     /** Blaming an overloaded closest group would add probes to its load, and make each client fetch two answers. */

@@ -8,9 +8,14 @@ import java.util.stream.IntStream;
 import net.redwater.netdb.core.attestation.ProxyAnswer;
 import net.redwater.netdb.core.attestation.ProxyRanking;
 import net.redwater.netdb.core.client.DirectoryClient;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.QuorumPolicy;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
@@ -104,6 +109,47 @@ class ProxyBackoffTest extends ProxyTestBase {
         assertThat(proxies.stream().filter(proxy -> proxy.host.getCounterValue("proxy_batches") > 0))
                 .as("proxies that have sent a batch, of %d", proxies.size())
                 .hasSizeBetween(16, 64);
+    }
+
+    /** Bug 732. */
+    @Test
+    void batchesDoNotAwaitSilentWitnessesUntilOneReturns() {
+        ReplicaGroups groups = fixture.table.getReplicas(fixture.routingKey);
+        List<DirectoryFixture.Router> witnesses =
+                groups.getWitnesses().stream().map(fixture.floodfills::get).toList();
+        overrideHandlers(witnesses, RequestType.ATTEST, request -> {});
+        sendQueries(4, 500);
+
+        long startMillis = fixture.getWallMillis();
+        Response response = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
+
+        assertThat(fixture.getWallMillis() - startMillis)
+                .as("milliseconds until the answer")
+                .isLessThan(500);
+        assertThat(findSigners(response))
+                .containsAll(groups.senior()
+                        .subList(witnesses.size(), groups.senior().size()))
+                .matches(signers ->
+                        QuorumPolicy.getGroupReadQuorum(groups.closest()).isMet(signers::contains));
+        witnesses.forEach(witness -> witness.handlerOverrides.remove(RequestType.ATTEST));
+        List<Contact> laterSigners = findSigners(sendQueries(14, 500).get(13));
+        assertThat(QuorumPolicy.isConfirmedRead(groups, laterSigners::contains))
+                .as("confirmed read")
+                .isTrue();
+    }
+
+    private List<Contact> findSigners(Response response) {
+        CryptoSuite crypto = fixture.clientRouter.host.getEnvironment().crypto();
+        List<RecordKey> signerKeys = ProxyAnswer.decode(
+                        response.replies().get(0).attachment())
+                .attestations()
+                .stream()
+                .map(attestation -> RecordKey.derive(crypto, RecordType.ROUTER, attestation.publicKey()))
+                .toList();
+        return replicas.stream()
+                .map(replica -> replica.contact)
+                .filter(contact -> signerKeys.contains(contact.routerKey()))
+                .toList();
     }
 
     private List<Response> sendQueries(int queryCount, long intervalMillis) {
