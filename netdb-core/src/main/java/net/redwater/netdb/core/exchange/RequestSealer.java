@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * query. A floodfill can link the queries of one sealer, so a sealer for relayed requests must serve a single tunnel.
  */
 public final class RequestSealer {
-    /** Holds the secrets of all floodfills in a network of up to about 3,000. */
-    private static final int MAX_SECRET_COUNT = 4096;
+    /** Holds the secrets of all floodfills in a network of up to about 10,000. */
+    private static final int MAX_SECRET_COUNT = 16_384;
 
     /** A clock that falls this far behind the last nonce has been corrected. Nonces must grow, so a new key is needed. */
     private static final long MAX_CLOCK_REGRESSION_MILLIS = 2000;

@@ -28,6 +28,9 @@ final class SecretCache {
 
     private int entryCount;
 
+    /** Since the last growth. Keys that are used in turn can overflow one set while most others have room. */
+    private long evictionCount;
+
     /** {@code maxEntryCount} is a power of two. */
     SecretCache(Environment environment, int maxEntryCount) {
         crypto = environment.crypto();
@@ -58,12 +61,17 @@ final class SecretCache {
     /** Adds a secret that {@link #findSecret} has not found. */
     void addSecret(long tag, byte[] secret) {
         int capacity = entries.length / ENTRY_LONGS;
-        if (4 * entryCount >= 3 * capacity && capacity < maxEntryCount) {
+        if ((4 * entryCount >= 3 * capacity || evictionCount > capacity) && capacity < maxEntryCount) {
             doubleCapacity();
+            evictionCount = 0;
         }
         int setOffset = getSetOffset(tag);
         int lastOffset = setOffset + SET_LONGS - ENTRY_LONGS;
-        entryCount += entries[lastOffset] == EMPTY_TAG ? 1 : 0;
+        if (entries[lastOffset] == EMPTY_TAG) {
+            entryCount++;
+        } else {
+            evictionCount++;
+        }
         replaceEntry(setOffset, lastOffset, tag, secret);
     }
 

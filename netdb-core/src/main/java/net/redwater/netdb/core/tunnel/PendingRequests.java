@@ -112,12 +112,13 @@ final class PendingRequests {
 
     private void removeLostEntries() {
         long earliestMillis = DeadlineTimer.NEVER;
+        long nowMillis = clock.getMonotonicMillis();
         boolean tolerated = true;
         for (Iterator<Entry> iterator = entriesByMessageId.values().iterator(); iterator.hasNext(); ) {
             Entry entry = iterator.next();
             if (entry.index > highestAnsweredIndex) {
                 break;
-            } else if (entry.deadlineMillis > clock.getMonotonicMillis()) {
+            } else if (entry.deadlineMillis > nowMillis) {
                 earliestMillis = Math.min(earliestMillis, entry.deadlineMillis);
             } else {
                 iterator.remove();

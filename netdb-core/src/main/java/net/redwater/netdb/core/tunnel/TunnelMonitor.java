@@ -89,6 +89,10 @@ final class TunnelMonitor {
     }
 
     TunnelHealth getHealth() {
+        // Each lookup asks every tunnel of its pool several times, so the usual case reads no clock.
+        if (congestionEndMillis == Long.MIN_VALUE && unreliabilityEndMillis == Long.MIN_VALUE) {
+            return health;
+        }
         if (health.isWorking() && getNowMillis() < congestionEndMillis) {
             return TunnelHealth.CONGESTED;
         }
