@@ -33,7 +33,7 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
                     - SignedRecord.MAX_BYTES)
             / Attestation.BYTES;
 
-    /** Parses {@code attachment}, or throws {@link MalformedMessageException}. */
+    /** Parses {@code attachment}, or throws {@code MalformedMessageException}. */
     public static ProxyAnswer decode(byte[] attachment) {
         ByteReader reader = new ByteReader(attachment);
         int windowMillis = BatchWindow.read(reader);

@@ -49,7 +49,7 @@ public record RouterRecord(
         return VersionRange.of(extensions);
     }
 
-    /** Parses the body of a validated record, or throws {@link MalformedMessageException}. */
+    /** Parses the body of a validated record, or throws {@code MalformedMessageException}. */
     public static RouterRecord decode(byte[] body) {
         ByteReader reader = new ByteReader(body);
         byte[] encryptionKey = reader.readBytes(CryptoSuite.KEY_BYTES);

@@ -28,7 +28,7 @@ public record Announcement(Member member, long memberId, byte[] encoding) {
         return new Announcement(member, member.computeId(crypto), encoding);
     }
 
-    /** Parses {@code bytes} without checking the signature, or throws {@link MalformedMessageException}. */
+    /** Parses {@code bytes} without checking the signature, or throws {@code MalformedMessageException}. */
     public static Announcement decode(CryptoSuite crypto, byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         Member member = Member.read(reader);
