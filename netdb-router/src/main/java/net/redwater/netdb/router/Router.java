@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.document.DocumentService;
 import net.redwater.netdb.core.document.SignedDocument;
 import net.redwater.netdb.core.document.SubmissionResult;
@@ -103,7 +104,13 @@ public final class Router implements AutoCloseable {
         operationMetrics = new OperationMetrics();
         Environment hostEnvironment = resources.createEnvironment();
         ReplyMonitor replyMonitor = new ReplyMonitor(socket, hostEnvironment.clock());
-        environment = hostEnvironment.withTransport(replyMonitor).withTracer(operationMetrics.getTracer());
+        CryptoSuite crypto = new ParallelCryptoSuite(
+                hostEnvironment.crypto(),
+                hostEnvironment.clock(),
+                resources.getScheduler(),
+                dispatcher.getCallbackExecutor());
+        environment =
+                hostEnvironment.withCrypto(crypto).withTransport(replyMonitor).withTracer(operationMetrics.getTracer());
         this.dispatcher = dispatcher;
         duplicateDetector = new DuplicateDetector(environment, resources.createOwnPublishObserver());
         node = new RouterNode(

@@ -137,7 +137,8 @@ public final class AttemptScheduler {
         this.operation = operation;
         this.settings = settings;
         this.ticket = ticket;
-        attempts = new SentAttempts(context.tunnels(), context.membership());
+        attempts = new SentAttempts(
+                context.tunnels(), context.membership(), context.environment().crypto());
         timer = new DeadlineTimer(context.environment(), this::advanceState);
         span = context.openSpan();
     }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.MembershipView;
@@ -55,6 +56,7 @@ final class SentAttempts {
 
     private final TunnelPool pool;
     private final MembershipView membership;
+    private final CryptoSuite crypto;
     private final List<SentAttempt> attempts = new ArrayList<>(2);
     private final AttemptPipeline pipeline = new AttemptPipeline();
     private final List<Tunnel> respondingTunnels = new ArrayList<>(2);
@@ -62,7 +64,8 @@ final class SentAttempts {
     /** The pool's tunnels at the time of the latest attempt. A first attempt follows no loss, and needs none. */
     private List<Tunnel> knownTunnels = List.of();
 
-    SentAttempts(TunnelPool pool, MembershipView membership) {
+    SentAttempts(TunnelPool pool, MembershipView membership, CryptoSuite crypto) {
+        this.crypto = crypto;
         this.membership = membership;
         this.pool = pool;
     }
@@ -81,7 +84,9 @@ final class SentAttempts {
         Tunnel tunnel = attempt.tunnel();
         sent.pending = true;
         sent.overdueMillis = attempt.startMillis() + roundTripMillis + request.timeoutMillis() + OVERDUE_MARGIN_MILLIS;
-        sent.request = tunnel.send(
+        sent.request = PreparedRequest.send(
+                crypto,
+                tunnel,
                 request,
                 response -> pipeline.deliverResponse(attempt.index(), () -> {
                     sent.pending = false;

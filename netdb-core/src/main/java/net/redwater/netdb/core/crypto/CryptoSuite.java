@@ -1,6 +1,7 @@
 package net.redwater.netdb.core.crypto;
 
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,14 @@ public interface CryptoSuite {
     byte[] sign(SigningKeyPair keyPair, byte[] message);
 
     boolean verify(byte[] publicKey, byte[] message, byte[] signature);
+
+    /**
+     * Runs {@code continuation} on this suite's thread, now or later. Before that, a host may run {@code verifier} on another thread, so that
+     * the same calls of {@link #verify} cost the continuation nothing. {@code verifier} must use no mutable state but the suite that it gets.
+     */
+    default void prepareVerifications(Consumer<CryptoSuite> verifier, Runnable continuation) {
+        continuation.run();
+    }
 
     /** Returns an ephemeral key pair whose private key is drawn from {@code random}. */
     AgreementKeyPair generateAgreementKeyPair(RandomGenerator random);

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.crypto;
 
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ public abstract class ForwardingCryptoSuite implements CryptoSuite {
     @Override
     public byte[] sign(SigningKeyPair keyPair, byte[] message) {
         return delegate.sign(keyPair, message);
+    }
+
+    @Override
+    public void prepareVerifications(Consumer<CryptoSuite> verifier, Runnable continuation) {
+        delegate.prepareVerifications(verifier, continuation);
     }
 
     @Override

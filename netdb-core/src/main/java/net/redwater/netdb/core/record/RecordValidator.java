@@ -88,6 +88,17 @@ public final class RecordValidator {
         return header.publishTimeMillis() > clock.getWallTimeMillis() + parameters.maxClockSkewMillis();
     }
 
+    /** Checks the signatures in {@code bytes} only for {@link CryptoSuite#prepareVerifications}, which remembers the valid ones. */
+    public static void verifySignatures(CryptoSuite crypto, byte[] bytes) {
+        try {
+            SignedRecord record = SignedRecord.decode(crypto, bytes);
+            Delegation delegation = record.getHeader().delegation();
+            var unused = record.isIntact(crypto) && delegation != null && delegation.hasValidSignature(crypto);
+        } catch (MalformedMessageException expected) {
+            // The validation that follows reports it.
+        }
+    }
+
     private SignedRecord validateSignatures(byte[] bytes) throws InvalidRecordException {
         require(bytes.length <= SignedRecord.MAX_BYTES, RejectionReason.OVERSIZED);
         SignedRecord record;

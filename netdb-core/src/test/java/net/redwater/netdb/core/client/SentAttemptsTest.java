@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.record.RecordKey;
@@ -26,7 +27,8 @@ class SentAttemptsTest {
         List<Tunnel> tunnels =
                 IntStream.range(0, 5).mapToObj(SentAttemptsTest::createTunnel).toList();
         ReadyMembership membership = () -> FloodfillTable.of(List.of());
-        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels, tunnels), membership);
+        SentAttempts attempts =
+                new SentAttempts(new FixedPool(tunnels, tunnels), membership, new StandardCryptoSuite());
         Contact target = new Contact(new RecordKey(9, 0, 0, 0), new byte[32], Endpoint.ofIpv4(1, 1));
         Request request =
                 new Request(Request.Target.createAll(List.of(target), new byte[1]), List.of(), 0, null, false, 600);
@@ -46,7 +48,8 @@ class SentAttemptsTest {
         List<Tunnel> tunnels = List.of(createTunnel(1, 2, 3), createTunnel(1, 2, 4), createTunnel(4, 1, 2));
         Contact firstHop = new Contact(tunnels.get(0).getRelayKeys().get(0), new byte[32], Endpoint.ofIpv4(1, 1));
         ReadyMembership membership = () -> FloodfillTable.of(List.of(new Floodfill(firstHop, 0)));
-        SentAttempts attempts = new SentAttempts(new FixedPool(tunnels, tunnels), membership);
+        SentAttempts attempts =
+                new SentAttempts(new FixedPool(tunnels, tunnels), membership, new StandardCryptoSuite());
 
         attempts.addAttempt(new Attempt(0, tunnels.get(0), 0, 0, false));
 
@@ -59,8 +62,10 @@ class SentAttemptsTest {
         Tunnel withheld = createTunnel(4, 5, 6);
         Tunnel silent = new RespondingTunnel(List.of(new RecordKey(7, 0, 0, 0)), false);
         ReadyMembership membership = () -> FloodfillTable.of(List.of());
-        SentAttempts attempts =
-                new SentAttempts(new FixedPool(List.of(offered), List.of(offered, withheld, silent)), membership);
+        SentAttempts attempts = new SentAttempts(
+                new FixedPool(List.of(offered), List.of(offered, withheld, silent)),
+                membership,
+                new StandardCryptoSuite());
 
         List<Tunnel> selectedTunnels = new ArrayList<>();
         for (int index = 0; index < 7; index++) {
