@@ -1,9 +1,12 @@
 package net.redwater.netdb.core.client;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import net.redwater.netdb.core.client.VersionMemory.Index;
 import net.redwater.netdb.core.runtime.CumulativeRunningTime;
 import net.redwater.netdb.core.runtime.Environment;
@@ -23,9 +26,18 @@ final class VersionTable {
     private static final long SWEEP_INTERVAL_MILLIS = 60_000;
 
     /** One transaction of more deletions would delay the writes that lookups wait for. */
-    private static final int MAX_DELETIONS_PER_SWEEP = 10_000;
+    private static final int MAX_DELETIONS_PER_STEP = 1000;
 
-    private static final long BACKLOG_SWEEP_INTERVAL_MILLIS = 1000;
+    private static final int MAX_VISITED_ROWS_PER_STEP = 100_000;
+
+    /** With the limit per step, a sweep deletes twice as fast as a gateway can add rows. */
+    private static final long SWEEP_STEP_INTERVAL_MILLIS = 50;
+
+    /** Each segment grows by itself, so that the loop never copies the whole table at once. */
+    private static final int SEGMENT_COUNT = 64;
+
+    /** A larger heap may have stored more rows than the limit. Up to this many times the limit still fit. */
+    private static final int MAX_LOADED_RATIO = 3;
 
     /** The unit of a row's deletion time. A finer one would tell a reader of the disk when the lookup ran. */
     private static final long MINUTE_MILLIS = 60_000;
@@ -33,7 +45,9 @@ final class VersionTable {
     private final Environment environment;
     private final long maxRetentionMillis;
     private final int maxEntryCount;
-    private final Map<Index, Entry> entries = new HashMap<>();
+    private final List<@Nullable VersionRows<Owner>> segments =
+            new ArrayList<>(Collections.nCopies(SEGMENT_COUNT, null));
+    private int entryCount;
 
     /** The identities that have entries. The disk does not link rows to identities, so loaded entries have no owner. */
     private final Map<Index, Owner> owners = new HashMap<>();
@@ -58,28 +72,32 @@ final class VersionTable {
         long deletionTimeMillis = valueLength == row.length
                 ? maxRetentionMillis
                 : new ByteReader(row).skip(valueLength).readInt() * MINUTE_MILLIS;
-        Entry entry = new Entry(
+        if (entryCount / MAX_LOADED_RATIO >= Math.max(maxEntryCount, ClientLimits.DEFAULT.maxVersionCount())) {
+            throw new IllegalStateException("state.db holds over " + entryCount
+                    + " versions, which do not fit this heap; start with the former -Xmx until they have expired");
+        }
+        setEntry(
+                index,
                 Arrays.copyOf(row, valueLength),
                 Math.min(deletionTimeMillis, runningTime.getTimeMillis() + maxRetentionMillis),
                 null);
-        entry.durable = true;
-        addEntry(index, entry);
+        getSegment(index).markDurable(getSegment(index).findRow(index));
     }
 
     /** Returns a copy of the value. */
     byte @Nullable [] findValue(Index index) {
-        Entry entry = entries.get(index);
-        return entry == null ? null : entry.value.clone();
+        int row = findRow(index);
+        return row == VersionRows.ABSENT ? null : getSegment(index).copyValue(row);
     }
 
     boolean isDurable(Index index) {
-        Entry entry = entries.get(index);
-        return entry != null && entry.durable;
+        int row = findRow(index);
+        return row != VersionRows.ABSENT && getSegment(index).isDurable(row);
     }
 
     /** Returns whether {@code index} has an entry, or {@code identity} may add one. A null identity has no limit. */
     boolean hasCapacity(Index index, @Nullable Index identity) {
-        if (identity == null || entries.containsKey(index)) {
+        if (identity == null || findRow(index) != VersionRows.ABSENT) {
             return true;
         }
         Owner owner = owners.get(identity);
@@ -89,7 +107,7 @@ final class VersionTable {
     /** Returns whether some identity can add no entry. */
     boolean isFull() {
         // Even the owner of every entry would be below its limit in most tables.
-        return !isBelowLimit(entries.size())
+        return !isBelowLimit(entryCount)
                 && !isBelowLimit(owners.values().stream()
                         .mapToInt(owner -> owner.entryCount)
                         .max()
@@ -99,62 +117,112 @@ final class VersionTable {
     /** Adds or replaces an entry, for which {@link #hasCapacity} must hold. */
     void putValue(
             Index index, @Nullable Index identity, byte[] value, long retentionMillis, Storage.WriteCallback callback) {
-        if (entries.isEmpty()) {
+        if (entryCount == 0) {
             runningTime.storeTime();
         }
-        Owner owner = identity == null ? null : owners.computeIfAbsent(identity, Owner::new);
-        Entry entry = new Entry(value, runningTime.getTimeMillis() + retentionMillis, owner);
-        addEntry(index, entry);
+        long deletionTimeMillis = runningTime.getTimeMillis() + retentionMillis;
+        setEntry(
+                index,
+                value,
+                deletionTimeMillis,
+                identity == null ? null : owners.computeIfAbsent(identity, Owner::new));
         byte[] row = new ByteWriter(value.length + Integer.BYTES)
                 .writeBytes(value)
-                .writeInt((int) (entry.deletionTimeMillis / MINUTE_MILLIS + 1))
+                .writeInt((int) (deletionTimeMillis / MINUTE_MILLIS + 1))
                 .toByteArray();
         environment.storage().put(Storage.Table.VERSIONS, index.encode(), row, durable -> {
-            entry.durable = durable;
+            // Each value has its own nonce, so this write cannot vouch for a later one.
+            if (durable && Arrays.equals(value, findValue(index))) {
+                getSegment(index).markDurable(findRow(index));
+            }
             callback.handleCompletion(durable);
         });
     }
 
     private boolean isBelowLimit(int ownedCount) {
-        return ownedCount < MAX_FREE_CAPACITY_RATIO * (maxEntryCount - entries.size());
+        return ownedCount < MAX_FREE_CAPACITY_RATIO * (maxEntryCount - entryCount);
     }
 
-    private void addEntry(Index index, Entry entry) {
-        if (entries.isEmpty()) {
-            environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteEntries);
-        }
-        if (entry.owner != null) {
-            entry.owner.entryCount++;
-        }
-        releaseEntry(entries.put(index, entry));
+    private int findRow(Index index) {
+        VersionRows<Owner> segment = segments.get(getSegmentIndex(index));
+        return segment == null ? VersionRows.ABSENT : segment.findRow(index);
     }
 
-    private void releaseEntry(@Nullable Entry entry) {
-        if (entry != null && entry.owner != null && --entry.owner.entryCount == 0) {
-            owners.remove(entry.owner.identity);
+    private VersionRows<Owner> getSegment(Index index) {
+        return Objects.requireNonNull(segments.get(getSegmentIndex(index)));
+    }
+
+    private static int getSegmentIndex(Index index) {
+        return Math.floorMod(index.high(), SEGMENT_COUNT);
+    }
+
+    private void setEntry(Index index, byte[] value, long deletionTimeMillis, @Nullable Owner owner) {
+        if (segments.get(getSegmentIndex(index)) == null) {
+            segments.set(getSegmentIndex(index), new VersionRows<>());
+        }
+        VersionRows<Owner> segment = getSegment(index);
+        int row = segment.findRow(index);
+        if (row == VersionRows.ABSENT) {
+            row = segment.addRow(index);
+            if (entryCount++ == 0) {
+                scheduleSweep();
+            }
+        }
+        if (owner != null) {
+            owner.entryCount++;
+        }
+        releaseEntry(segment.getOwner(row));
+        segment.setRow(row, value, deletionTimeMillis, owner);
+    }
+
+    private void releaseEntry(@Nullable Owner owner) {
+        if (owner != null && --owner.entryCount == 0) {
+            owners.remove(owner.identity);
         }
     }
 
-    private void deleteObsoleteEntries() {
-        runningTime.storeTime();
+    private void scheduleSweep() {
+        environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, () -> {
+            runningTime.storeTime();
+            deleteObsoleteEntries(0, 0);
+        });
+    }
+
+    /** Takes one step of a sweep, which continues from the given row. */
+    private void deleteObsoleteEntries(int firstSegmentIndex, int firstRow) {
         long nowMillis = runningTime.getTimeMillis();
-        List<Index> obsoleteIndexes = entries.entrySet().stream()
-                .filter(entry -> entry.getValue().deletionTimeMillis <= nowMillis)
-                .limit(MAX_DELETIONS_PER_SWEEP)
-                .map(Map.Entry::getKey)
-                .toList();
-        for (Index index : obsoleteIndexes) {
-            releaseEntry(entries.remove(index));
-            environment.storage().delete(Storage.Table.VERSIONS, index.encode());
+        int visitedCount = 0;
+        int deletedCount = 0;
+        for (int segmentIndex = firstSegmentIndex; segmentIndex < SEGMENT_COUNT; segmentIndex++) {
+            VersionRows<Owner> segment = segments.get(segmentIndex);
+            int row = segmentIndex == firstSegmentIndex ? firstRow : 0;
+            while (segment != null && row < segment.getRowCount()) {
+                if (deletedCount == MAX_DELETIONS_PER_STEP || visitedCount++ == MAX_VISITED_ROWS_PER_STEP) {
+                    scheduleSweepStep(segmentIndex, row);
+                    return;
+                }
+                if (segment.getDeletionTimeMillis(row) <= nowMillis) {
+                    environment
+                            .storage()
+                            .delete(
+                                    Storage.Table.VERSIONS,
+                                    segment.getIndex(row).encode());
+                    releaseEntry(segment.getOwner(row));
+                    segment.removeRow(row);
+                    entryCount--;
+                    deletedCount++;
+                } else {
+                    row++;
+                }
+            }
         }
-        if (!entries.isEmpty()) {
-            boolean hasBacklog = obsoleteIndexes.size() == MAX_DELETIONS_PER_SWEEP;
-            environment
-                    .scheduler()
-                    .schedule(
-                            hasBacklog ? BACKLOG_SWEEP_INTERVAL_MILLIS : SWEEP_INTERVAL_MILLIS,
-                            this::deleteObsoleteEntries);
+        if (entryCount > 0) {
+            scheduleSweep();
         }
+    }
+
+    private void scheduleSweepStep(int segmentIndex, int row) {
+        environment.scheduler().schedule(SWEEP_STEP_INTERVAL_MILLIS, () -> deleteObsoleteEntries(segmentIndex, row));
     }
 
     private static final class Owner {
@@ -163,19 +231,6 @@ final class VersionTable {
 
         Owner(Index identity) {
             this.identity = identity;
-        }
-    }
-
-    private static final class Entry {
-        final byte[] value;
-        final long deletionTimeMillis;
-        final @Nullable Owner owner;
-        boolean durable;
-
-        Entry(byte[] value, long deletionTimeMillis, @Nullable Owner owner) {
-            this.value = value;
-            this.deletionTimeMillis = deletionTimeMillis;
-            this.owner = owner;
         }
     }
 }

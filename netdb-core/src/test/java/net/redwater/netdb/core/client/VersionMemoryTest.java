@@ -1,10 +1,12 @@
 package net.redwater.netdb.core.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.RecordKey;
@@ -197,10 +199,34 @@ class VersionMemoryTest {
         }
         loadSlot(host.getEnvironment());
 
-        network.getScheduler().advanceTime(TestRecords.PARAMETERS.getMaxRetentionMillis() + 500);
+        network.getScheduler().advanceTime(TestRecords.PARAMETERS.getMaxRetentionMillis() + 490);
         assertThat(rows.size()).isEqualTo(15_000);
         network.getScheduler().advanceTime(2000);
         assertThat(rows).isEmpty();
+    }
+
+    @Test
+    void completedWriteDoesNotMakeALaterValueDurable() {
+        VersionTable table = new VersionTable(host.getEnvironment(), DAY_MILLIS, 10);
+        VersionMemory.Index index = new VersionMemory.Index(1, 2);
+        List<Boolean> durableStates = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+            byte[] value = host.getEnvironment().generateRandomBytes(32);
+            table.putValue(index, null, value, DAY_MILLIS, durable -> durableStates.add(table.isDurable(index)));
+        }
+        network.getScheduler().advanceTime(1000);
+
+        assertThat(durableStates).containsExactly(false, true);
+    }
+
+    @Test
+    void refusesToLoadMoreVersionsThanTheHeapHolds() {
+        VersionTable table =
+                new VersionTable(host.getEnvironment(), DAY_MILLIS, ClientLimits.DEFAULT.maxVersionCount());
+
+        assertThatThrownBy(() -> LongStream.range(0, 1_080_001)
+                        .forEach(index -> table.loadEntry(new VersionMemory.Index(index, index / 64), new byte[32])))
+                .hasMessageContainingAll("1080000 versions", "-Xmx");
     }
 
     @Test

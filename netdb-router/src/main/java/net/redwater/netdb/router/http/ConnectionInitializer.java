@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import net.redwater.netdb.core.client.ClientLimits;
 
 /** Builds the pipeline of each connection, and limits their number. Runs on the server's only thread. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -17,7 +18,9 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
     static final int MAX_STREAM_COUNT = 1024;
 
     /** Streams last indefinitely, so they must leave connections for calls and monitoring. */
-    static final int MAX_CONNECTION_COUNT = MAX_STREAM_COUNT + 64;
+    static final int DEFAULT_CONNECTION_COUNT = MAX_STREAM_COUNT + 64;
+
+    private static final int CALLS_PER_CONNECTION = ClientLimits.DEFAULT.maxCallCount() / MAX_STREAM_COUNT;
 
     /** Over all connections. It bounds the memory of responses that clients without the token do not read. */
     static final int MAX_ANONYMOUS_PIPELINED_REQUESTS = 256;
@@ -38,7 +41,13 @@ final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
     ConnectionInitializer(RouteTable routes, int maxConnectionCount) {
         this.routes = routes;
         this.maxConnectionCount = maxConnectionCount;
-        streamPermits = new Semaphore(maxConnectionCount * MAX_STREAM_COUNT / MAX_CONNECTION_COUNT);
+        streamPermits = new Semaphore(
+                Math.min(MAX_STREAM_COUNT, maxConnectionCount * MAX_STREAM_COUNT / DEFAULT_CONNECTION_COUNT));
+    }
+
+    /** A client that does not pipeline needs a connection for each lookup in progress, so a gateway accepts more. */
+    static int getMaxConnectionCount(ClientLimits limits) {
+        return DEFAULT_CONNECTION_COUNT - MAX_STREAM_COUNT + limits.maxCallCount() / CALLS_PER_CONNECTION;
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.Router;
 import net.redwater.netdb.router.runtime.AsyncLogger;
@@ -49,27 +50,29 @@ public final class HttpApiServer implements AutoCloseable {
         new OverlayRoutes(router).addRoutes(routes);
         new NetworkRoutes(router).addRoutes(routes);
         new MonitoringRoutes(router, clients).addRoutes(routes);
-        return bind(router.getConfig().apiListen(), routes);
+        return bind(router.getConfig().apiListen(), routes, router.getConfig().getClientLimits(), getMaxFileCount());
     }
 
     static HttpApiServer bind(Endpoint endpoint, RouteTable routes) throws IOException {
-        return bind(
-                endpoint,
-                routes,
-                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                        ? system.getMaxFileDescriptorCount()
-                        : Long.MAX_VALUE);
+        return bind(endpoint, routes, ClientLimits.DEFAULT, getMaxFileCount());
     }
 
-    static HttpApiServer bind(Endpoint endpoint, RouteTable routes, long maxFileCount) throws IOException {
-        int maxConnectionCount = (int) Math.min(
-                ConnectionInitializer.MAX_CONNECTION_COUNT,
-                Math.max(maxFileCount / 4, maxFileCount - RESERVED_FILE_COUNT));
-        if (maxConnectionCount < ConnectionInitializer.MAX_CONNECTION_COUNT) {
+    private static long getMaxFileCount() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
+    static HttpApiServer bind(Endpoint endpoint, RouteTable routes, ClientLimits limits, long maxFileCount)
+            throws IOException {
+        int expectedCount = ConnectionInitializer.getMaxConnectionCount(limits);
+        int maxConnectionCount =
+                (int) Math.min(expectedCount, Math.max(maxFileCount / 4, maxFileCount - RESERVED_FILE_COUNT));
+        if (maxConnectionCount < expectedCount) {
             LOG.warn(
                     "The HTTP API accepts {} connections instead of {}, because the limit on open files is {}",
                     maxConnectionCount,
-                    ConnectionInitializer.MAX_CONNECTION_COUNT,
+                    expectedCount,
                     maxFileCount);
         }
         ServerBootstrap bootstrap = ServerSockets.createBootstrap(Epoll.isAvailable());

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
+import net.redwater.netdb.core.client.ClientLimits;
 import net.redwater.netdb.router.config.EndpointText;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +64,7 @@ final class HttpLimitsTest {
                 "/v1/stream",
                 request ->
                         CompletableFuture.completedFuture(new StreamingResponse(subscriber -> closedStreams::release)));
-        server = HttpApiServer.bind(EndpointText.parse("127.0.0.1:0"), routes, MAX_FILE_COUNT);
+        server = HttpApiServer.bind(EndpointText.parse("127.0.0.1:0"), routes, ClientLimits.DEFAULT, MAX_FILE_COUNT);
     }
 
     @AfterEach

@@ -269,7 +269,7 @@ final class HttpProtocolTest {
     void connectionsWithoutTokenYieldToNewOnes() throws IOException {
         List<Socket> sockets = new ArrayList<>();
         try {
-            for (int count = 0; count <= ConnectionInitializer.MAX_CONNECTION_COUNT; count++) {
+            for (int count = 0; count <= ConnectionInitializer.DEFAULT_CONNECTION_COUNT; count++) {
                 Socket socket = new Socket(Proxy.NO_PROXY);
                 sockets.add(socket);
                 socket.connect(server.getEndpoint().toSocketAddress());
