@@ -18,6 +18,7 @@ import net.redwater.netdb.cli.api.SampleCommand;
 import net.redwater.netdb.cli.api.ServiceCommand;
 import net.redwater.netdb.cli.api.ServiceRecordOptions;
 import net.redwater.netdb.cli.api.StatusCommand;
+import net.redwater.netdb.cli.api.VerifyCommand;
 import net.redwater.netdb.cli.api.WithdrawCommand;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
@@ -82,6 +83,7 @@ public final class NetdbCommand {
             WithdrawCommand.class,
             ServiceCommand.class,
             LookupCommand.class,
+            VerifyCommand.class,
             ReplicasCommand.class,
             FloodfillsCommand.class,
             OptionsCommand.class,

@@ -5,12 +5,15 @@ import static net.redwater.netdb.cli.NetdbProcess.runJsonCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import net.redwater.netdb.cli.RunningDevnet.Member;
 import net.redwater.netdb.cli.api.ApiClient;
 import net.redwater.netdb.cli.api.ServiceRecordOptions;
@@ -86,6 +89,58 @@ final class CommandsIT {
                 "mail",
                 " " + service.address().toUpperCase(Locale.ROOT) + "\n");
         assertThat(found.get("version")).isEqualTo(saved.get("version"));
+    }
+
+    @Test
+    void looksUpEachLineOfStdinInOrderAndBeforeItsEnd() throws Exception {
+        TestService service = TestService.create(directory);
+        service.publishRecord(publisher, 7, "");
+        List<String> lines = List.of(service.address(), "invalid", TestService.GATEWAY);
+        try (NetdbProcess lookup = NetdbProcess.start("lookup", "-", "--json", "--data-dir", reader)) {
+            try (PrintWriter input = new PrintWriter(lookup.process().outputWriter(), true)) {
+                input.println(lines.get(0));
+                lookup.waitUntil("the first result is printed", () -> Files.size(lookup.stdoutFile()) > 0);
+                IntStream.range(1, 120).forEach(index -> input.println(lines.get(index % lines.size())));
+            }
+
+            List<JsonNode> results = new ObjectMapper()
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(lookup.waitForExit().assertExitCode(2).stdout())
+                    .readAll();
+            List<String> statuses = List.of("FOUND", "REJECTED", "NOT_FOUND");
+            assertThat(results)
+                    .map(result ->
+                            result.get("line") + " " + result.get("status").asText())
+                    .isEqualTo(IntStream.range(0, 120)
+                            .mapToObj(index -> (index + 1) + " " + statuses.get(index % lines.size()))
+                            .toList());
+        }
+    }
+
+    @Test
+    void watchWithAnIntervalShowsAnEarlyUpdateThatOutdatesThePassedRecord() throws Exception {
+        TestService service = TestService.create(directory);
+        service.publishRecord(publisher, 1, "first");
+        String signedRecord = runJsonCommand("lookup", "--data-dir", publisher, service.address())
+                .get("signed_record")
+                .asText();
+        assertThat(runJsonCommand("verify", "--data-dir", reader, service.address(), signedRecord)
+                        .at("/options/data")
+                        .asText())
+                .isEqualTo("first");
+
+        try (NetdbProcess watch =
+                NetdbProcess.start("lookup", "--watch", "--interval=1s", "--data-dir", reader, service.address())) {
+            watch.waitUntil(
+                    "the first version is printed",
+                    () -> Files.readString(watch.stdoutFile()).contains("data=first"));
+            service.publishRecord(publisher, 2, "second");
+            watch.waitUntil(
+                    "the update is printed",
+                    () -> Files.readString(watch.stdoutFile()).contains("data=second"));
+        }
+        runCommand("verify", "--data-dir", reader, service.address(), signedRecord)
+                .assertBadInput("newer version");
     }
 
     @Test

@@ -71,7 +71,11 @@ final class SecretDisclosureTest {
         Constructor<?> apiRequest =
                 Class.forName("net.redwater.netdb.router.http.ApiRequest").getDeclaredConstructors()[0];
         apiRequest.setAccessible(true);
+        Constructor<?> inputLine = Class.forName("net.redwater.netdb.cli.api.TargetReader$Line$Valid")
+                .getDeclaredConstructors()[0];
+        inputLine.setAccessible(true);
         List<Object> samples = List.of(
+                inputLine.newInstance(1L, target),
                 service,
                 clientKey,
                 target,

@@ -1,8 +1,6 @@
 package net.redwater.netdb.router;
 
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Objects;
 import net.redwater.netdb.router.toml.Durations;
 
 /** A limit on how long a caller waits for a lookup or a publish, below the 10 s within which every call ends. */
@@ -27,12 +25,7 @@ public final class CallTimeout {
      * @throws IllegalArgumentException unless {@code timeout} is 1 ms to 10 s
      */
     public static CallTimeout of(Duration timeout) {
-        Objects.requireNonNull(timeout, "timeout");
-        if (timeout.compareTo(MIN_DURATION) < 0 || timeout.compareTo(DEFAULT.duration) > 0) {
-            BigDecimal seconds = BigDecimal.valueOf(timeout.getSeconds()).add(BigDecimal.valueOf(timeout.getNano(), 9));
-            throw new IllegalArgumentException(
-                    "timeout is " + seconds.stripTrailingZeros().toPlainString() + "s, expected 1ms to 10s");
-        }
+        DurationRange.requireWithin("timeout", timeout, MIN_DURATION, DEFAULT.duration);
         return new CallTimeout(timeout);
     }
 

@@ -57,8 +57,8 @@ public final class Client implements AutoCloseable {
         this.metrics = metrics;
         this.clientFactory = clientFactory;
         this.closeListener = closeListener;
-        watches = watchTableFactory.apply(
-                (target, callback) -> startLookup(new LookupRequest(target, false), metrics.startLookup(), callback));
+        watches = watchTableFactory.apply((target, callback) ->
+                getOrCreateClient().lookup(target, createResultHandler(metrics.startLookup(), callback)));
     }
 
     /** Creates a client and has it build its tunnels ahead of the first lookup. */
@@ -88,7 +88,7 @@ public final class Client implements AutoCloseable {
 
     /** Like {@link #lookup(LookupTarget)}, but after {@code timeout} the lookup is cancelled and is {@link Failure.Unavailable}. */
     public CompletableFuture<LookupResult> lookup(LookupTarget target, CallTimeout timeout) {
-        return submitLookup(new LookupRequest(target, false), timeout);
+        return lookup(target, LookupOptions.DEFAULT.withTimeout(timeout));
     }
 
     /**
@@ -97,20 +97,17 @@ public final class Client implements AutoCloseable {
      * That record may be outdated.
      */
     public CompletableFuture<LookupResult> lookupOrLastKnown(LookupTarget target, CallTimeout timeout) {
-        return submitLookup(new LookupRequest(target, true), timeout);
+        return lookup(target, LookupOptions.DEFAULT.withTimeout(timeout).withEarlyLastKnown(true));
     }
 
-    private CompletableFuture<LookupResult> submitLookup(LookupRequest request, CallTimeout timeout) {
-        LookupTarget target = Objects.requireNonNull(request.target(), "target");
-        Objects.requireNonNull(timeout, "timeout");
+    /** Like {@link #lookup(LookupTarget)}, with {@code options}, which may accept an earlier answer. */
+    public CompletableFuture<LookupResult> lookup(LookupTarget target, LookupOptions options) {
+        LookupRequest request = new LookupRequest(Objects.requireNonNull(target, "target"), options.earlyLastKnown());
+        CallTimeout timeout = options.timeout();
         Consumer<OperationResult> recorder = metrics.startLookup();
         return dispatcher.applyTimeout(
                 dispatcher.<LookupResult>submitCancellable(
-                        callback -> startLookup(request, recorder, result -> {
-                            watches.handleResult(target, result);
-                            callback.accept(result);
-                        }),
-                        failure -> {
+                        callback -> startCall(request, options.maxAge().toMillis(), recorder, callback), failure -> {
                             if (failure instanceof Failure.Busy refusal) {
                                 recorder.andThen(metrics::recordLookupHealth)
                                         .accept(ResultMapper.toOperationResult(refusal));
@@ -131,13 +128,48 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * Checks a record of {@code target} that a peer has passed on, without any traffic. The result is {@link LookupResult.Found}, never
+     * confirmed, if the record is authentic, unexpired, readable and no older than any version that this identity has seen. From then on
+     * the identity refuses older versions. Any other record is {@link Failure.Rejected}. A newer version may exist.
+     */
+    public CompletableFuture<LookupResult> verifyRecord(LookupTarget target, EncodedRecord record) {
+        Objects.requireNonNull(target, "target");
+        byte[] recordBytes = record.toByteArray();
+        return dispatcher.applyTimeout(
+                dispatcher.<LookupResult>submitCancellable(
+                        callback -> getOrCreateClient()
+                                .verifyRecord(
+                                        target,
+                                        recordBytes,
+                                        result -> callback.accept(ResultMapper.toLookupResult(result))),
+                        failure -> failure),
+                CallTimeout.DEFAULT,
+                () -> new Failure.Unavailable("the verification had no result within " + CallTimeout.DEFAULT));
+    }
+
+    /**
      * Looks {@code target} up now, and again before the record or one of its entry points expires. {@code observer} gets the
      * first result and then each change, in order: a newer version, {@code NotFound}, or a {@link Failure} while no usable
      * record is known. Failures are retried. Any other lookup of {@code target} by this client also updates the watch.
      *
      * @throws IllegalStateException if this client or its router is closed, or the client has 1,024 open watches
      */
-    public synchronized Watch watch(LookupTarget target, Consumer<LookupResult> observer) {
+    public Watch watch(LookupTarget target, Consumer<LookupResult> observer) {
+        return openWatch(target, Long.MAX_VALUE, observer);
+    }
+
+    /**
+     * Like {@link #watch(LookupTarget, Consumer)}, but each lookup also starts at most {@code interval} after the previous result, so that
+     * an early update arrives within about that time. Only a {@link Failure.Busy} can lengthen the wait.
+     *
+     * @throws IllegalArgumentException unless {@code interval} is 1 second to 1 day
+     */
+    public Watch watch(LookupTarget target, Duration interval, Consumer<LookupResult> observer) {
+        Watch.requireValidInterval(interval);
+        return openWatch(target, interval.toMillis(), observer);
+    }
+
+    private synchronized Watch openWatch(LookupTarget target, long intervalMillis, Consumer<LookupResult> observer) {
         Objects.requireNonNull(target, "target");
         Objects.requireNonNull(observer, "observer");
         if (closed || openWatches.size() == MAX_WATCH_COUNT) {
@@ -147,7 +179,7 @@ public final class Client implements AutoCloseable {
                             : "the client has reached the limit of " + MAX_WATCH_COUNT
                                     + " open watches; close one first");
         }
-        Watch watch = new Watch(this, target, observer, dispatcher.getCallbackExecutor());
+        Watch watch = new Watch(this, target, intervalMillis, observer, dispatcher.getCallbackExecutor());
         openWatches.add(watch);
         addedWatches.add(watch);
         queueWatchUpdate();
@@ -209,13 +241,32 @@ public final class Client implements AutoCloseable {
         added.forEach(watches::addWatch);
     }
 
-    private Cancellable startLookup(
-            LookupRequest request, Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
-        return getOrCreateClient()
-                .lookup(
-                        request,
-                        recorder.andThen(metrics::recordLookupHealth)
-                                .andThen(result -> callback.accept(ResultMapper.toLookupResult(result))));
+    /** An earlier answer is no lookup, so neither the metrics nor the watches get it. */
+    private Cancellable startCall(
+            LookupRequest request,
+            long maxAgeMillis,
+            Consumer<OperationResult> recorder,
+            Consumer<LookupResult> callback) {
+        DirectoryClient client = getOrCreateClient();
+        Consumer<OperationResult> handler = createResultHandler(recorder, result -> {
+            watches.handleResult(request.target(), result);
+            callback.accept(result);
+        });
+        if (maxAgeMillis == 0) {
+            return client.lookup(request, handler);
+        }
+        OperationResult recentAnswer = client.findRecentAnswer(request.target(), maxAgeMillis);
+        if (recentAnswer == null) {
+            return client.lookupAndKeepAnswer(request, handler);
+        }
+        callback.accept(ResultMapper.toLookupResult(recentAnswer));
+        return Cancellable.NONE;
+    }
+
+    private Consumer<OperationResult> createResultHandler(
+            Consumer<OperationResult> recorder, Consumer<LookupResult> callback) {
+        return recorder.andThen(metrics::recordLookupHealth)
+                .andThen(result -> callback.accept(ResultMapper.toLookupResult(result)));
     }
 
     private DirectoryClient getOrCreateClient() {

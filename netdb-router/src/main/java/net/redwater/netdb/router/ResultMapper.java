@@ -34,7 +34,11 @@ final class ResultMapper {
     private static LookupResult.Found toFound(OperationResult.Found found) {
         RecordHeader header = found.record().getHeader();
         return new LookupResult.Found(
-                found.confirmed(), header.version(), Instant.ofEpochMilli(header.expiresAtMillis()), found.body());
+                found.confirmed(),
+                header.version(),
+                Instant.ofEpochMilli(header.expiresAtMillis()),
+                found.body(),
+                EncodedRecord.of(found.record().getBytes()));
     }
 
     static Failure toFailure(OperationResult result) {

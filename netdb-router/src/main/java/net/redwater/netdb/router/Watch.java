@@ -1,5 +1,6 @@
 package net.redwater.netdb.router;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -7,17 +8,32 @@ import net.redwater.netdb.core.record.LookupTarget;
 
 /** Follows one record until it is closed; see {@link Client#watch}. */
 public final class Watch implements AutoCloseable {
+    private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_INTERVAL = Duration.ofDays(1);
+
     private final Client client;
     private final LookupTarget target;
+    private final long intervalMillis;
     private final Consumer<LookupResult> observer;
     private final EventQueue events;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-    Watch(Client client, LookupTarget target, Consumer<LookupResult> observer, Executor callbackExecutor) {
+    Watch(
+            Client client,
+            LookupTarget target,
+            long intervalMillis,
+            Consumer<LookupResult> observer,
+            Executor callbackExecutor) {
         this.client = client;
         this.target = target;
+        this.intervalMillis = intervalMillis;
         this.observer = observer;
         events = new EventQueue(callbackExecutor);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code interval} is 1 second to 1 day. */
+    public static void requireValidInterval(Duration interval) {
+        DurationRange.requireWithin("interval", interval, MIN_INTERVAL, MAX_INTERVAL);
     }
 
     /** Looks the record up now, for example after an entry point has failed. The observer gets the result if it is a change. */
@@ -39,6 +55,11 @@ public final class Watch implements AutoCloseable {
 
     LookupTarget getTarget() {
         return target;
+    }
+
+    /** Returns {@code Long.MAX_VALUE} for a watch without an interval. */
+    long getIntervalMillis() {
+        return intervalMillis;
     }
 
     void deliverResult(LookupResult result) {

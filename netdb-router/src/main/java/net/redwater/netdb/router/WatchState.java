@@ -14,6 +14,7 @@ final class WatchState {
     private static final double MIN_REMAINING_FRACTION = 0.04;
 
     private static final double MAX_REMAINING_FRACTION = 0.08;
+    private static final double MIN_INTERVAL_FRACTION = 0.75;
     private static final long MIN_DELAY_MILLIS = 500;
     private static final long INITIAL_RETRY_DELAY_MILLIS = 1000;
     private static final long MAX_RETRY_DELAY_MILLIS = 60_000;
@@ -59,7 +60,7 @@ final class WatchState {
     }
 
     /** Returns the delay from {@code result} to the next lookup. It is random, so that a record's watchers do not act in step. */
-    long generateDelayMillis(LookupResult result, long wallTimeMillis) {
+    long generateDelayMillis(LookupResult result, long wallTimeMillis, long intervalMillis) {
         long delayMillis;
         if (wallTimeMillis < staleAtMillis) {
             long remainingMillis = staleAtMillis - wallTimeMillis;
@@ -74,6 +75,8 @@ final class WatchState {
         } else {
             delayMillis = backoff.generateDelayMillis();
         }
+        delayMillis =
+                Math.min(delayMillis, (long) ((double) intervalMillis * random.nextDouble(MIN_INTERVAL_FRACTION, 1)));
         long retryAfterMillis =
                 result instanceof Failure.Busy busy ? busy.retryAfter().toMillis() : 0;
         return Math.max(delayMillis, Math.max(MIN_DELAY_MILLIS, retryAfterMillis));

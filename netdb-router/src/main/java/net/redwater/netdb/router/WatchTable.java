@@ -125,9 +125,14 @@ final class WatchTable {
                 }
             }
             if (!recipients.isEmpty()) {
+                long intervalMillis = recipients.stream()
+                        .mapToLong(subscriber -> subscriber.watch.getIntervalMillis())
+                        .min()
+                        .orElseThrow();
                 timer.cancel();
                 timer = scheduler.schedule(
-                        recipients.get(0).state.generateDelayMillis(result, wallTimeMillis), this::startRenewal);
+                        recipients.get(0).state.generateDelayMillis(result, wallTimeMillis, intervalMillis),
+                        this::startRenewal);
             }
         }
 

@@ -108,9 +108,19 @@ class RouterTest {
 
         EntryPoint entryPoint =
                 new EntryPoint(router.getKey(), 1, saved.expiresAt().toEpochMilli());
-        assertThat(client.lookup(service.address()).join())
-                .isEqualTo(new LookupResult.Found(
-                        true, saved.version(), saved.expiresAt(), new ServiceRecord(List.of(entryPoint), Map.of())));
+        LookupResult.Found found =
+                (LookupResult.Found) client.lookup(service.address()).join();
+        ServiceRecord body = new ServiceRecord(List.of(entryPoint), Map.of());
+        assertThat(found)
+                .isEqualTo(
+                        new LookupResult.Found(true, saved.version(), saved.expiresAt(), body, found.signedRecord()));
+        assertThat(found.getPublicKey()).isEqualTo(service.signingKeyPair().publicKey());
+        try (Client peer = router.createClient("peer")) {
+            assertThat(peer.verifyRecord(service.address(), found.signedRecord())
+                            .join())
+                    .isEqualTo(new LookupResult.Found(
+                            false, saved.version(), saved.expiresAt(), body, found.signedRecord()));
+        }
     }
 
     @Test

@@ -38,7 +38,7 @@ class WatchTableTest {
     void watchThatClosesBeforeItsResultLeavesTheOthersRenewal() {
         List<LookupResult> results = addWatch(table);
         lookups.remove(0).accept(FAILURE);
-        Watch watch = new Watch(null, TARGET, result -> {}, Runnable::run);
+        Watch watch = new Watch(null, TARGET, Long.MAX_VALUE, result -> {}, Runnable::run);
         table.addWatch(watch);
         table.removeWatch(watch);
         assertThat(lookups).isEmpty();
@@ -96,7 +96,7 @@ class WatchTableTest {
 
     private static List<LookupResult> addWatch(WatchTable table) {
         List<LookupResult> results = new ArrayList<>();
-        table.addWatch(new Watch(null, TARGET, results::add, Runnable::run));
+        table.addWatch(new Watch(null, TARGET, Long.MAX_VALUE, results::add, Runnable::run));
         return results;
     }
 }

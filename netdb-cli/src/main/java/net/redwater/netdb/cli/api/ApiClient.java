@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import net.redwater.netdb.cli.common.UnavailableException;
 import net.redwater.netdb.core.document.SignedDocument;
@@ -18,6 +19,8 @@ import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.CallTimeout;
+import net.redwater.netdb.router.EncodedRecord;
+import net.redwater.netdb.router.LookupOptions;
 import net.redwater.netdb.router.config.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -59,19 +62,39 @@ public final class ApiClient {
     }
 
     public JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, CallTimeout timeout) {
-        return lookupRecord(target, clientName, timeout, false);
+        return lookupRecord(target, clientName, LookupOptions.DEFAULT.withTimeout(timeout));
     }
 
-    JsonNode lookupRecord(
-            LookupTarget target, @Nullable String clientName, CallTimeout timeout, boolean earlyLastKnown) {
-        String uri = appendTimeout("/v1/records/" + target.toSecretText() + formatClientQuery(clientName), timeout);
-        return sendRequest("GET", earlyLastKnown ? appendParameter(uri, "last_known=early") : uri, null);
+    JsonNode lookupRecord(LookupTarget target, @Nullable String clientName, LookupOptions options) {
+        return sendRequest("GET", formatLookupPath(target, clientName, options), null);
+    }
+
+    static String formatLookupPath(LookupTarget target, @Nullable String clientName, LookupOptions options) {
+        String uri = appendTimeout(
+                "/v1/records/" + target.toSecretText() + formatClientQuery(clientName), options.timeout());
+        uri = options.maxAge().isZero() ? uri : appendDuration(uri, "max_age", options.maxAge());
+        return options.earlyLastKnown() ? appendParameter(uri, "last_known=early") : uri;
+    }
+
+    ApiPipeline createPipeline() {
+        return new ApiPipeline(() -> new ApiConnection(server, token));
+    }
+
+    JsonNode verifyRecord(LookupTarget target, @Nullable String clientName, EncodedRecord record) {
+        return sendRequest(
+                "POST",
+                "/v1/verifications" + formatClientQuery(clientName),
+                MAPPER.createObjectNode().put("target", target.toSecretText()).put("signed_record", record.toBase64()));
     }
 
     /** Reports each change of a record. Returns when the connection, once established, is lost. */
-    void watchRecord(LookupTarget target, @Nullable String clientName, Consumer<JsonNode> resultConsumer) {
-        streamResults(
-                "GET", "/v1/watches/" + target.toSecretText() + formatClientQuery(clientName), null, resultConsumer);
+    void watchRecord(
+            LookupTarget target,
+            @Nullable String clientName,
+            @Nullable Duration interval,
+            Consumer<JsonNode> resultConsumer) {
+        String uri = "/v1/watches/" + target.toSecretText() + formatClientQuery(clientName);
+        streamResults("GET", interval == null ? uri : appendDuration(uri, "interval", interval), null, resultConsumer);
     }
 
     JsonNode getOptions() {
@@ -167,6 +190,10 @@ public final class ApiClient {
         return timeout.isShorterThanDefault() ? appendParameter(uri, "timeout=" + timeout) : uri;
     }
 
+    private static String appendDuration(String uri, String name, Duration duration) {
+        return appendParameter(uri, name + "=" + duration.toMillis() + "ms");
+    }
+
     private static String appendParameter(String uri, String parameter) {
         return uri + (uri.contains("?") ? "&" : "?") + parameter;
     }
@@ -225,7 +252,7 @@ public final class ApiClient {
         return response;
     }
 
-    private UnavailableException createUnavailableException(IOException cause) {
+    UnavailableException createUnavailableException(IOException cause) {
         return new UnavailableException(
                 "the router does not answer at " + baseUrl + " (" + cause.getMessage()
                         + "); start it with: netdb router --data-dir " + dataDirectory,

@@ -47,6 +47,7 @@ final class ApiConnection implements Closeable {
     private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(HTTP_CONFIG);
     private final Endpoint server;
     private final String token;
+    private boolean authenticated;
 
     ApiConnection(Endpoint server, String token) {
         this.server = server;
@@ -56,12 +57,21 @@ final class ApiConnection implements Closeable {
     /** Connects, authenticates the server, sends one request and returns the response's JSON body. Call it once. */
     InputStream sendRequest(String method, String path, byte @Nullable [] json, int readTimeoutMillis)
             throws IOException {
-        socket.connect(server.toSocketAddress(), TIMEOUT_MILLIS);
-        socket.setTcpNoDelay(true);
-        socket.setSoTimeout(TIMEOUT_MILLIS);
-        http.bind(socket);
-        authenticateServer();
+        writeRequest(method, path, json);
+        socket.setSoTimeout(readTimeoutMillis);
+        return readResponse();
+    }
 
+    /** The first call connects and authenticates the server. After a failure the connection must not be used. */
+    void writeRequest(String method, String path, byte @Nullable [] json) throws IOException {
+        if (!authenticated) {
+            socket.connect(server.toSocketAddress(), TIMEOUT_MILLIS);
+            socket.setTcpNoDelay(true);
+            socket.setSoTimeout(TIMEOUT_MILLIS);
+            http.bind(socket);
+            authenticateServer();
+            authenticated = true;
+        }
         ClassicHttpRequest request = createRequest(method, path);
         request.setHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token);
         if (json != null) {
@@ -69,8 +79,7 @@ final class ApiConnection implements Closeable {
             request.setHeader(HttpHeaders.CONTENT_LENGTH, json.length);
             request.setEntity(new ByteArrayEntity(json, null));
         }
-        socket.setSoTimeout(readTimeoutMillis);
-        return executeRequest(request);
+        writeMessage(request);
     }
 
     @Override
@@ -88,7 +97,8 @@ final class ApiConnection implements Closeable {
                 createRequest("GET", ServerProof.PATH_PREFIX + HexFormat.of().formatHex(nonce));
         byte[] proof;
         try {
-            proof = executeRequest(request).readNBytes(expectedProof.length + 1);
+            writeMessage(request);
+            proof = readResponse().readNBytes(expectedProof.length + 1);
         } catch (IOException exception) {
             // The exception's message may quote the server's text, which must not reach the terminal.
             throw new IOException(AUTHENTICATION_FAILURE, exception);
@@ -104,11 +114,19 @@ final class ApiConnection implements Closeable {
         return request;
     }
 
-    private InputStream executeRequest(ClassicHttpRequest request) throws IOException {
+    private void writeMessage(ClassicHttpRequest request) throws IOException {
         try {
             http.sendRequestHeader(request);
             http.sendRequestEntity(request);
             http.flush();
+        } catch (HttpException exception) {
+            throw new IOException("the request is not valid HTTP", exception);
+        }
+    }
+
+    /** Returns the body of the next response. Another thread may write requests meanwhile. */
+    InputStream readResponse() throws IOException {
+        try {
             ClassicHttpResponse response = http.receiveResponseHeader();
             http.receiveResponseEntity(response);
             HttpEntity entity = response.getEntity();

@@ -1,13 +1,15 @@
 package net.redwater.netdb.cli.api;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import net.redwater.netdb.cli.common.Output;
-import net.redwater.netdb.core.record.AuthorizedAddress;
 import net.redwater.netdb.core.record.LookupTarget;
-import net.redwater.netdb.core.record.ServiceAddress;
-import net.redwater.netdb.router.config.ClientKeyFile;
+import net.redwater.netdb.router.LookupOptions;
+import net.redwater.netdb.router.Watch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,17 +19,19 @@ import picocli.CommandLine.Parameters;
 /** {@code netdb lookup}. */
 @Command(name = "lookup", description = "Look up a service or a router through a running router.")
 public final class LookupCommand implements Callable<Integer> {
+    private static final String STANDARD_INPUT = "-";
+
     @Mixin
     private DataDirectoryOption dataDirectory;
 
-    @Parameters(paramLabel = "ADDRESS_OR_ROUTER_KEY", description = "A service address or a router key.")
-    private LookupTarget target;
+    @Parameters(
+            paramLabel = "ADDRESS_OR_ROUTER_KEY",
+            description =
+                    "A service address or a router key. With -, each line of stdin has one, and the results are in that order.")
+    private String targetText;
 
-    @Option(
-            names = "--client",
-            paramLabel = "NAME",
-            description = "The client identity to use. Identities share no tunnel and no state.")
-    private @Nullable String clientName;
+    @Mixin
+    private ClientOptions client;
 
     @Option(
             names = "--watch",
@@ -35,10 +39,18 @@ public final class LookupCommand implements Callable<Integer> {
     private boolean watch;
 
     @Option(
-            names = "--client-key",
-            paramLabel = "FILE",
-            description = "A key from 'netdb keygen --client', for a service that admits only authorized clients.")
-    private @Nullable Path clientKeyFile;
+            names = "--interval",
+            paramLabel = "DURATION",
+            description =
+                    "With --watch, look up at least this often, from 1s to 1d. Default: only before the record expires.")
+    private @Nullable Duration interval;
+
+    @Option(
+            names = "--max-age",
+            paramLabel = "DURATION",
+            description =
+                    "Accept the answer to an earlier such lookup of this client identity, up to this age and 1h. Default: always ask the network.")
+    private Duration maxAge = Duration.ZERO;
 
     @Option(
             names = "--early-last-known",
@@ -54,24 +66,53 @@ public final class LookupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (clientKeyFile != null) {
-            if (!(target instanceof ServiceAddress address)) {
-                throw new IllegalArgumentException("--client-key needs a plain service address as the target");
-            }
-            target = new AuthorizedAddress(address, ClientKeyFile.read(clientKeyFile));
+        LookupOptions options = new LookupOptions(timeout.getTimeout(), maxAge, earlyLastKnown);
+        requireConsistentOptions();
+        UnaryOperator<LookupTarget> authorizer = client.readAuthorizer();
+        if (targetText.equals(STANDARD_INPUT)) {
+            TargetReader targets =
+                    new TargetReader(new InputStreamReader(System.in, StandardCharsets.UTF_8), authorizer);
+            return new LookupStream(dataDirectory.createApiClient(), client.getClientName(), options, output)
+                    .lookupTargets(targets);
         }
+        LookupTarget target = authorizer.apply(parseTarget());
         if (watch) {
-            timeout.requireAbsent("--watch");
-            if (earlyLastKnown) {
-                throw new IllegalArgumentException("--early-last-known cannot be combined with --watch");
-            }
             Reconnector.streamForever(dataDirectory::createApiClient, output::printProgress, api -> {
-                api.watchRecord(target, clientName, result -> ResultPrinter.reportResult(output, result));
+                api.watchRecord(
+                        target, client.getClientName(), interval, result -> ResultPrinter.reportResult(output, result));
                 output.printProgress("Lost the connection to the router. Reconnecting.");
             });
         }
         return ResultPrinter.reportResult(
-                output,
-                dataDirectory.createApiClient().lookupRecord(target, clientName, timeout.getTimeout(), earlyLastKnown));
+                output, dataDirectory.createApiClient().lookupRecord(target, client.getClientName(), options));
+    }
+
+    private LookupTarget parseTarget() {
+        try {
+            return LookupTarget.parse(targetText);
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException("ADDRESS_OR_ROUTER_KEY: " + exception.getMessage(), exception);
+        }
+    }
+
+    private void requireConsistentOptions() {
+        if (interval != null) {
+            if (!watch) {
+                throw new IllegalArgumentException("--interval needs --watch");
+            }
+            Watch.requireValidInterval(interval);
+        }
+        if (watch) {
+            timeout.requireAbsent("--watch");
+            requireAbsentFromWatch(earlyLastKnown, "--early-last-known");
+            requireAbsentFromWatch(!maxAge.isZero(), "--max-age");
+            requireAbsentFromWatch(targetText.equals(STANDARD_INPUT), "the target " + STANDARD_INPUT);
+        }
+    }
+
+    private static void requireAbsentFromWatch(boolean isPresent, String argument) {
+        if (isPresent) {
+            throw new IllegalArgumentException(argument + " cannot be combined with --watch");
+        }
     }
 }

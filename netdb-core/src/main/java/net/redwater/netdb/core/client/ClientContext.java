@@ -3,7 +3,10 @@ package net.redwater.netdb.core.client;
 import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.Admission;
 import net.redwater.netdb.core.overload.AttemptQueue;
+import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.InvalidRecordException;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RecordBody;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -13,6 +16,7 @@ import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.tunnel.TunnelPool;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 
 /** What the operations of one identity work with. Its tunnels, budgets and hot keys are its own; the rest is the router's. */
 public record ClientContext(
@@ -52,5 +56,23 @@ public record ClientContext(
             throw new InvalidRecordException(RejectionReason.WRONG_KEY);
         }
         return record;
+    }
+
+    /** Returns what the authentic {@code record} means to a reader of {@code target}, before the {@link ResultTimeCheck}. */
+    OperationResult createResult(LookupTarget target, SignedRecord record, boolean confirmed) {
+        if (!VersionMemory.SeenVersion.of(record).isLive(environment.clock())) {
+            boolean hasExpiredEarly = !record.isWithdrawal()
+                    && environment.clock().getWallTimeMillis()
+                            < record.getHeader().getLatestExpiryMillis();
+            return hasExpiredEarly ? ResultTimeCheck.EXPIRED_EARLY : new OperationResult.NotFound(confirmed);
+        }
+        try {
+            RecordBody body = BodyCodec.decode(environment.crypto(), target, record);
+            return body == null
+                    ? new OperationResult.Rejected(RejectionReason.NOT_AUTHORIZED)
+                    : new OperationResult.Found(record, body, confirmed);
+        } catch (MalformedMessageException exception) {
+            return new OperationResult.Rejected(RejectionReason.MALFORMED);
+        }
     }
 }

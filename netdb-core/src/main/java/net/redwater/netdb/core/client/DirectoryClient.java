@@ -10,6 +10,7 @@ import net.redwater.netdb.core.record.LookupTarget;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
 
 /** One client identity, with its own tunnels and its own memory of versions (R12). */
 public final class DirectoryClient {
@@ -19,6 +20,7 @@ public final class DirectoryClient {
     private final OperationTracker operations;
     private final OperationGuard guard;
     private final SharedLookups lookups;
+    private final RecentAnswers recentAnswers;
 
     /** The operations without a result, by their sequence number. */
     private final Map<Long, LookupOperation> pendingOperations = new LinkedHashMap<>();
@@ -53,6 +55,7 @@ public final class DirectoryClient {
         operations = new OperationTracker(context, limits);
         guard = new OperationGuard(context);
         lookups = new SharedLookups(context, this::startGuardedLookup);
+        recentAnswers = new RecentAnswers(context, limits.getMaxRecentAnswerBytes());
     }
 
     /** Asks the replicas of {@code target}; nothing is cached (R10). {@code callback} runs once, within 10 s, unless the lookup is cancelled, which frees its capacity at once. */
@@ -63,6 +66,27 @@ public final class DirectoryClient {
     /** Like {@link #lookup(LookupTarget, Consumer)}, with the options of {@code request}. */
     public Cancellable lookup(LookupRequest request, Consumer<OperationResult> callback) {
         return operations.startCall(callback, trackedCallback -> lookups.addCall(request, trackedCallback));
+    }
+
+    /** Like {@link #lookup(LookupRequest, Consumer)}, and keeps the answer for {@link #findRecentAnswer}. */
+    public Cancellable lookupAndKeepAnswer(LookupRequest request, Consumer<OperationResult> callback) {
+        return lookup(
+                request, recentAnswers.createRecorder(request.target().getKey()).andThen(callback));
+    }
+
+    /** Returns the kept answer of a lookup that began less than {@code maxAgeMillis} ago, if it is still valid (R2), or null. */
+    public @Nullable OperationResult findRecentAnswer(LookupTarget target, long maxAgeMillis) {
+        return isClosed() ? null : recentAnswers.findAnswer(target, maxAgeMillis, slotFactory.apply(target.getKey()));
+    }
+
+    /** Runs a {@link VerifyOperation} once the clock is verified. {@code callback} runs once, unless that is cancelled or the disk stalls. */
+    public Cancellable verifyRecord(LookupTarget target, byte[] recordBytes, Consumer<OperationResult> callback) {
+        OperationGuard.Starter starter = (waitMillis, guardedCallback) -> {
+            new VerifyOperation(context, target, slotFactory.apply(target.getKey()))
+                    .start(recordBytes, guardedCallback);
+            return Cancellable.NONE;
+        };
+        return operations.startCall(callback, trackedCallback -> guard.runLookup(0, starter, trackedCallback));
     }
 
     private Cancellable startGuardedLookup(

@@ -12,10 +12,7 @@ import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.TableState;
 import net.redwater.netdb.core.overload.AttemptQueue;
 import net.redwater.netdb.core.overload.Priority;
-import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.LookupTarget;
-import net.redwater.netdb.core.record.RecordBody;
-import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.QuorumPolicy;
@@ -28,7 +25,6 @@ import net.redwater.netdb.core.runtime.Span;
 import net.redwater.netdb.core.runtime.Wait;
 import net.redwater.netdb.core.tunnel.QuantileRange;
 import net.redwater.netdb.core.tunnel.Tunnel;
-import net.redwater.netdb.core.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: asks replicas or proxies until the tally allows a result, then saves the version before returning it (R2). */
@@ -273,7 +269,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         saveVersion(
                 record,
                 false,
-                () -> createResult(record, false) instanceof OperationResult.Found found
+                () -> context.createResult(target, record, false) instanceof OperationResult.Found found
                         ? failure.withLastKnown(found)
                         : failure);
     }
@@ -347,7 +343,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
             saveVersion(
                     record,
                     !rolledBack && tally.isNewestRecordReplicated(groups),
-                    () -> createResult(record, confirmed));
+                    () -> context.createResult(target, record, confirmed));
         } else if (mayHaveLiveRecord(seenVersion, confirmed)) {
             return false;
         } else {
@@ -386,7 +382,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         versionSlot.saveVersion(
                 record,
                 durable -> span.resume(
-                        Wait.VERSION_FSYNC, () -> finish(durable ? resultSupplier.get() : createDiskFailure())));
+                        Wait.VERSION_FSYNC,
+                        () -> finish(durable ? resultSupplier.get() : OperationResult.Unavailable.DISK_FAILURE)));
         if (state == State.SAVING_VERSION) {
             saveTimer = context.schedule(
                     startMillis + RESULT_TIMEOUT_MILLIS - context.getMonotonicMillis(),
@@ -395,7 +392,10 @@ final class LookupOperation implements AttemptScheduler.Operation {
     }
 
     private void handleSaveTimeout() {
-        finish(context.admission().isOverloaded() ? OperationResult.Busy.DEFAULT : createDiskFailure());
+        finish(
+                context.admission().isOverloaded()
+                        ? OperationResult.Busy.DEFAULT
+                        : OperationResult.Unavailable.DISK_FAILURE);
     }
 
     private boolean isRolledBack() {
@@ -419,23 +419,6 @@ final class LookupOperation implements AttemptScheduler.Operation {
         return isExpired && tally.hasLiveRecord() ? null : record;
     }
 
-    private OperationResult createResult(SignedRecord record, boolean confirmed) {
-        if (!VersionMemory.SeenVersion.of(record).isLive(context.environment().clock())) {
-            boolean hasExpiredEarly = !record.isWithdrawal()
-                    && context.environment().clock().getWallTimeMillis()
-                            < record.getHeader().getLatestExpiryMillis();
-            return hasExpiredEarly ? ResultTimeCheck.EXPIRED_EARLY : new OperationResult.NotFound(confirmed);
-        }
-        try {
-            RecordBody body = BodyCodec.decode(context.environment().crypto(), target, record);
-            return body == null
-                    ? new OperationResult.Rejected(RejectionReason.NOT_AUTHORIZED)
-                    : new OperationResult.Found(record, body, confirmed);
-        } catch (MalformedMessageException exception) {
-            return new OperationResult.Rejected(RejectionReason.MALFORMED);
-        }
-    }
-
     private ReplicaGroups getGroups() {
         return context.membership().getTable().getReplicas(routingKey);
     }
@@ -445,9 +428,5 @@ final class LookupOperation implements AttemptScheduler.Operation {
         context.hotKeys()
                 .adoptListing(target.getKey(), routingKey, context.membership().getHotKeys());
         return context.hotKeys().getReferral(target.getKey());
-    }
-
-    private static OperationResult createDiskFailure() {
-        return new OperationResult.Unavailable("this router could not save the record's version to its disk");
     }
 }

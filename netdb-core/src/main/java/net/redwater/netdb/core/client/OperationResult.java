@@ -82,6 +82,9 @@ public sealed interface OperationResult {
             String message,
             @Nullable Found lastKnown,
             @Nullable SignedRecord heldBySeniors) implements OperationResult {
+        static final Unavailable DISK_FAILURE =
+                new Unavailable("this router could not save the record's version to its disk");
+
         public Unavailable(String message) {
             this(message, null, null);
         }

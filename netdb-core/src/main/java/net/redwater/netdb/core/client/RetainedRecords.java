@@ -3,6 +3,7 @@ package net.redwater.netdb.core.client;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import net.redwater.netdb.core.collection.BoundedMap;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetainedRecords {
     private static final int MAX_UNREPLICATED_COUNT = 32;
+    private static final int MAX_PASSED_COUNT = 128;
 
     private final EpochSchedule epochSchedule;
 
     /** Records that few replicas held, which may crash, or that the next epoch's replicas may lack after a failed publish. */
     private final Map<RecordKey, SignedRecord> unreplicatedRecords = new BoundedMap<>(MAX_UNREPLICATED_COUNT);
+
+    /** Records from peers, which the replicas may lack too. They are apart, so that no peer can evict the others. */
+    private final Map<RecordKey, SignedRecord> passedRecords = new BoundedMap<>(MAX_PASSED_COUNT);
 
     /** Has an entry per key with lookups in progress, which bounds it. */
     private final Map<RecordKey, PendingLookups> pendingLookups = new HashMap<>();
@@ -59,10 +64,18 @@ final class RetainedRecords {
         }
     }
 
+    void addPassedRecord(SignedRecord record) {
+        passedRecords.remove(record.getKey());
+        passedRecords.put(record.getKey(), record);
+    }
+
     @Nullable
     SignedRecord findRecord(RecordKey key, VersionStamp stamp) {
         SignedRecord accepted = Objects.requireNonNull(pendingLookups.get(key)).acceptedRecord;
         SignedRecord record = accepted != null ? accepted : unreplicatedRecords.get(key);
-        return record != null && record.getStamp().equals(stamp) ? record : null;
+        return Stream.of(record, passedRecords.get(key))
+                .filter(candidate -> candidate != null && candidate.getStamp().equals(stamp))
+                .findFirst()
+                .orElse(null);
     }
 }

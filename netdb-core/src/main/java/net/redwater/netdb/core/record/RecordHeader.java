@@ -71,6 +71,11 @@ public record RecordHeader(
         return rewindMillis == 0 ? 0 : Math.max(1, Math.min(MAX_REWIND_EXPONENT, bitCount));
     }
 
+    /** Parses the header at the start of an encoded record, or throws {@link MalformedMessageException}. */
+    public static RecordHeader decode(byte[] recordBytes) {
+        return read(new ByteReader(recordBytes));
+    }
+
     static RecordHeader read(ByteReader reader) {
         int firstByte = reader.readU8();
         int formatVersion = firstByte & ((1 << FORMAT_BITS) - 1);

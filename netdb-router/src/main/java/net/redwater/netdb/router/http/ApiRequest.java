@@ -1,10 +1,12 @@
 package net.redwater.netdb.router.http;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.router.CallTimeout;
+import net.redwater.netdb.router.toml.Durations;
 
 /**
  * The decoded input of a handler.
@@ -31,5 +33,13 @@ record ApiRequest(
 
     Optional<String> findQueryParameter(String name) {
         return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
+    }
+
+    Optional<Duration> findDuration(String name) {
+        try {
+            return findQueryParameter(name).map(text -> Duration.ofMillis(Durations.parseMillis(text)));
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(name + ": " + exception.getMessage(), exception);
+        }
     }
 }

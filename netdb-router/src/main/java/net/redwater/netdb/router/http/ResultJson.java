@@ -38,7 +38,10 @@ final class ResultJson {
 
     static ObjectNode encodeLookup(LookupResult result) {
         if (result instanceof LookupResult.Found found) {
-            ObjectNode json = encodeSuccess("FOUND", found.confirmed(), found.version(), found.expiresAt());
+            ObjectNode json = encodeSuccess("FOUND", found.confirmed(), found.version(), found.expiresAt())
+                    .put("public_key", HexFormat.of().formatHex(found.getPublicKey()))
+                    .put("signing_key", HexFormat.of().formatHex(found.getSigningKey()))
+                    .put("signed_record", found.signedRecord().toBase64());
             return found.body() instanceof ServiceRecord service
                     ? addServiceRecord(json, service, found.expiresAt())
                     : addRouterRecord(json, (RouterRecord) found.body());

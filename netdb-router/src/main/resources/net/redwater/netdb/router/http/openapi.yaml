@@ -15,7 +15,7 @@ paths:
   /v1/records/{target}:
     get:
       operationId: lookupRecord
-      summary: Look up a service or a router. Ends within 10 seconds, and is never answered from a cache.
+      summary: Look up a service or a router. Ends within 10 seconds. Without max_age it is never answered from a cache.
       description: Closing the connection cancels the lookup.
       parameters:
         - $ref: "#/components/parameters/Target"
@@ -27,12 +27,46 @@ paths:
             When a key without a quorum ends as UNAVAILABLE with its last known record. With early, the lookup does not wait for
             missing replicas to return.
           schema: { type: string, enum: [deadline, early], default: deadline }
+        - name: max_age
+          in: query
+          description: >-
+            Accept the answer to an earlier lookup with max_age of the same client identity, if it began less than this long ago, up to 1h.
+            It is never expired, nor older than a version that the identity has seen.
+          schema: { type: string, default: 0s, examples: [30s] }
       responses:
         "200": { $ref: "#/components/responses/Success" }
         "400": { $ref: "#/components/responses/BadInput" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/ForeignHost" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/verifications:
+    post:
+      operationId: verifyRecord
+      summary: Check a record that a peer has passed on, without any traffic.
+      description: >-
+        FOUND, never confirmed, if the record is authentic, unexpired, readable and no older than any version that the client identity
+        has seen. The identity then refuses older versions. Any other record is REJECTED. A newer version may exist.
+      parameters:
+        - $ref: "#/components/parameters/Client"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [target, signed_record]
+              properties:
+                target: { type: string, description: As in the path of lookupRecord. }
+                signed_record: { type: string, description: That field of a FOUND result. }
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        "400": { $ref: "#/components/responses/BadInput" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/ForeignHost" }
+        "413": { $ref: "#/components/responses/BodyTooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/records:
@@ -248,6 +282,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Target"
         - $ref: "#/components/parameters/Client"
+        - name: interval
+          in: query
+          description: Also look the record up at most this long after each result, from 1s to 1d.
+          schema: { type: string, examples: [30s] }
       responses:
         "200":
           description: >-
@@ -644,6 +682,9 @@ components:
         options: { $ref: "#/components/schemas/Options" }
         address: { $ref: "#/components/schemas/Address" }
         router: { $ref: "#/components/schemas/Router" }
+        public_key: { type: string, description: "If FOUND, the owner's Ed25519 public key in hexadecimal." }
+        signing_key: { type: string, description: "If FOUND, the key that has signed this version: public_key, or a delegated one." }
+        signed_record: { type: string, description: "If FOUND, the record in base64, for verifyRecord." }
         message: { type: string, description: Present unless FOUND or SAVED. }
         line: { type: integer, minimum: 1, description: "In a batch, the line of the request that this result is for." }
         completed_count: { type: integer, minimum: 1, description: "In a batch, the number of results so far." }

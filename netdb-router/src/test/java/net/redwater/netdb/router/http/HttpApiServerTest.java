@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,6 +41,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every operation of the API description, against a router in a network. */
 final class HttpApiServerTest {
@@ -223,6 +226,60 @@ final class HttpApiServerTest {
 
         assertThat(api.callOperation("watchRecord", address, 200).get("version"))
                 .isEqualTo(saved.get("version"));
+    }
+
+    @Test
+    void passedRecordIsFoundUntilTheIdentityHasSeenANewerOne() throws Exception {
+        api.callOperation("publishRecord", createBody(1), 200);
+        JsonNode found = api.callOperation("lookupRecord", address, 200);
+        ObjectNode request = JsonNodeFactory.instance
+                .objectNode()
+                .put("target", address)
+                .set("signed_record", found.get("signed_record"));
+
+        assertThat(found.get("public_key").asText())
+                .isEqualTo(HexFormat.of().formatHex(service.signingKeyPair().publicKey()));
+        assertThat(api.callOperation("verifyRecord", request, 200).get("entry_points"))
+                .isEqualTo(found.get("entry_points"));
+        api.callOperation("publishRecord", createBody(2), 200);
+        api.callOperation("lookupRecord", address, 200);
+        assertThat(api.callOperation("verifyRecord", request, 400)
+                        .get("message")
+                        .asText())
+                .contains("newer version");
+        assertThat(api.callOperation("verifyRecord", request.put("signed_record", "?"), 400)
+                        .get("message")
+                        .asText())
+                .contains("base64");
+    }
+
+    @Test
+    void onlyMaxAgeReusesAnAnswer() throws Exception {
+        ValidatingApiClient reusing = api.withQuery("max_age=1h");
+        JsonNode first = api.callOperation("publishRecord", createBody(1), 200).get("version");
+        reusing.callOperation("lookupRecord", address, 200);
+        JsonNode second = api.callOperation("publishRecord", createBody(2), 200).get("version");
+
+        assertThat(reusing.callOperation("lookupRecord", address, 200).get("version"))
+                .isEqualTo(first);
+        assertThat(api.callOperation("lookupRecord", address, 200).get("version"))
+                .isEqualTo(second);
+        assertThat(reusing.callOperation("lookupRecord", address, 200).get("version"))
+                .isEqualTo(second);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lookupRecord | max_age=2h     | maximum age is 7200s, expected 0s to 1h
+            lookupRecord | max_age=30     | max_age: expected a duration
+            watchRecord  | interval=500ms | interval is 0.5s, expected 1s to 1d
+            """)
+    void refusesBadDuration(String operationId, String query, String expectedMessage) throws Exception {
+        assertThat(api.withQuery(query)
+                        .callOperation(operationId, address, 400)
+                        .get("message")
+                        .asText())
+                .startsWith(expectedMessage);
     }
 
     @Test

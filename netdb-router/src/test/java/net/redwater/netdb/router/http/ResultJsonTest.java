@@ -11,14 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import net.redwater.netdb.core.record.EntryPoint;
+import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.EncodedRecord;
 import net.redwater.netdb.router.Failure;
 import net.redwater.netdb.router.LookupResult;
 import org.junit.jupiter.api.Test;
 
 /** The results that a healthy test network does not produce. */
 final class ResultJsonTest {
+    private static final EncodedRecord SIGNED_RECORD = EncodedRecord.of(
+            new RecordHeader(1, RecordType.SERVICE, new byte[32], 7, 0, 3000, new byte[32], null).encode());
+
     @Test
     void busyBecomes429WithRetryAfterRoundedUp() throws IOException {
         CompleteResponse response = encodeAndValidate(new Failure.Busy(Duration.ofMillis(1200), "overloaded"));
@@ -32,7 +38,8 @@ final class ResultJsonTest {
         ServiceRecord record =
                 new ServiceRecord(List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 5, 1L << 48)), Map.of());
 
-        ObjectNode json = ResultJson.encodeLookup(new LookupResult.Found(true, 7, Instant.ofEpochMilli(3000), record));
+        ObjectNode json = ResultJson.encodeLookup(
+                new LookupResult.Found(true, 7, Instant.ofEpochMilli(3000), record, SIGNED_RECORD));
 
         assertThat(json.at("/entry_points/0/expires_at").asText()).isEqualTo("9999-12-31T23:59:59.999Z");
     }
@@ -54,7 +61,7 @@ final class ResultJsonTest {
         ServiceRecord record = new ServiceRecord(List.of(new EntryPoint(new RecordKey(1, 2, 3, 4), 5, 2000)), Map.of());
         Failure failure = new Failure.Unavailable(
                 "too few replicas answered",
-                Optional.of(new LookupResult.Found(false, 7, Instant.ofEpochMilli(3000), record)));
+                Optional.of(new LookupResult.Found(false, 7, Instant.ofEpochMilli(3000), record, SIGNED_RECORD)));
 
         ObjectNode json = ResultJson.encodeLookup(failure);
 
