@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             ScenarioSimulateCommand.class,
             ScenarioExploreCommand.class,
             ScenarioBenchmarkFloodfillCommand.class,
+            ScenarioBenchmarkGatewayCommand.class,
             ScenarioBenchmarkHostingCommand.class,
             ScenarioBenchmarkInterfacesCommand.class,
             ScenarioBenchmarkMemoryCommand.class,
