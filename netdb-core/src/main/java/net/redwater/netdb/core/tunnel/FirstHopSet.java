@@ -58,7 +58,7 @@ final class FirstHopSet {
     void load() {
         environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
             if (Arrays.equals(key, STORAGE_KEY)) {
-                persistedHops = decodeHops(value);
+                persistedHops = decodeHops(value).stream().limit(stickyCount).toList();
                 hops.addAll(0, persistedHops);
             }
         });
@@ -215,11 +215,11 @@ final class FirstHopSet {
     }
 
     /** Returns no hops for a corrupt value, so that the router draws new ones and still starts. */
-    private List<FirstHop> decodeHops(byte[] value) {
+    private static List<FirstHop> decodeHops(byte[] value) {
         ByteReader reader = new ByteReader(value);
         List<FirstHop> decodedHops = new ArrayList<>();
         try {
-            while (reader.getRemaining() > 0 && decodedHops.size() < stickyCount) {
+            while (reader.getRemaining() > 0 && decodedHops.size() < TunnelManager.MAX_FIRST_HOP_COUNT) {
                 decodedHops.add(FirstHop.read(reader));
             }
         } catch (MalformedMessageException exception) {
