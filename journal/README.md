@@ -53,6 +53,8 @@ each decision; [docs](../docs) has the current ones.
 - [A client remembers a delegation without a time limit](retired-delegations.md)
 - [A withdrawal that needs no knowledge, and one deadline per publish](withdrawal.md)
 - [Schedules that show no restart](unlinkable-schedules.md)
+- [Ten thousand services on one router](large-hosts.md)
+- [Several active hosts of one service](active-hosts.md)
 - [Why service keys are not blinded](blinded-keys.md)
 - [Claimed terms: the rules, and the model that checks them](claimed-terms.md)
 - [A service repairs its own key](key-repair.md)

@@ -317,16 +317,12 @@ Renewals, and a public service's claims within a generation, need no wide save. 
 - **A deposed host of a public service sends one more public record,** also after another host has saved a first list. No read returns it, but replicas receive it. That is the price of a renewal without a lookup, and a test shows it.
 - **Evicted retirements** bind no one, as in [bug 43](bug-43-retired-key-works-again.md). A test shows that too.
 - **A granted claim of a new generation retires the older keys,** also if its host then fails. An unsaved record does so today.
-- **Primaries that publish together** depose each other, and only a random backoff separates them. That suffices for the tests of [bug 62](bug-62-concurrent-publish-livelock.md).
+- **Primaries that publish together** depose each other, and only [slots](active-hosts.md#hosts-that-publish-at-once) separate them. That suffices for the tests of [bug 62](bug-62-concurrent-publish-livelock.md).
 - **Liars** are tolerated by confirmed quorums only, as today. A repair read tolerates none.
 
 ## Several active hosts
 
-The design leaves room, without a change at replicas or in lookups. A claim and its store are an atomic read-modify-write: the grants show the newest save, and no save can intervene. So each active host can claim, keep the other hosts'
-unexpired entry points, replace its own, and store. The plaintext needs a random host label per entry point. Entry points already expire singly, so a dead host's drop out. T4 applies to each host's list as it stands.
-
-Each renewal then takes a claim and a store, since the hosts depose each other; that is no `SUPERSEDED`. They share 16 entry points, and should spread their renewals over the lifetime. This is not modeled.
-Many more hosts would need a record per host and a second round trip per lookup.
+A claim and its store are an atomic read-modify-write, on which [rule T13](active-hosts.md) builds.
 
 ## Not modeled
 

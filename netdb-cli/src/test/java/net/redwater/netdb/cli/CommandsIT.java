@@ -179,6 +179,26 @@ final class CommandsIT {
     }
 
     @Test
+    void lookupListsBothActiveHostsUntilOnePublishesNoEntryPoints() throws Exception {
+        TestService service = TestService.create(directory);
+        Path key = service.keyFile();
+        String entryPoint = TestService.GATEWAY + ":";
+        runJsonCommand("service", "register", "--data-dir", publisher, "--key", key, "--entry-point", entryPoint + 1);
+        runJsonCommand("service", "register", "--data-dir", reader, "--key", key, "--entry-point", entryPoint + 2);
+        assertThat(runJsonCommand("lookup", "--data-dir", reader, service.address())
+                        .findValuesAsText("tunnel_id"))
+                .containsExactlyInAnyOrder("1", "2");
+
+        runJsonCommand("service", "register", "--data-dir", publisher, "--key", key, "--no-entry-points");
+
+        assertThat(runJsonCommand("lookup", "--data-dir", reader, service.address())
+                        .findValuesAsText("tunnel_id"))
+                .containsExactly("2");
+        runJsonCommand("service", "unregister", "--data-dir", publisher, service.address());
+        runJsonCommand("service", "unregister", "--data-dir", reader, service.address());
+    }
+
+    @Test
     void standbyWaitsUntilItsNewerDelegationReplacesAStolenKey() throws Exception {
         TestService service = TestService.create(directory);
         Path stolenKey = service.delegateKey("stolen.key");

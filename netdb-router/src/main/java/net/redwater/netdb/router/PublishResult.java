@@ -11,6 +11,6 @@ public sealed interface PublishResult
     /** This standby publishes nothing, because another host's {@code version} is live until {@code expiresAt}. */
     record Standby(long version, Instant expiresAt) implements PublishResult {}
 
-    /** Another host's {@code version} has replaced this host's. A standby stops publishing; a primary publishes again on schedule. */
+    /** Another host's {@code version} has replaced this host's, and lacks its entry points. A standby stops publishing; a primary publishes again on schedule. */
     record Superseded(long version, Instant expiresAt) implements PublishResult {}
 }

@@ -154,7 +154,7 @@ final class HostingCluster implements NodeCustomizer {
     void recordSignature(Moment moment, int key, byte[] bytes) {
         SignedRecord record = SignedRecord.decode(crypto, bytes);
         if (record.isClaim()) {
-            history.claims.add(new Signature(-1, moment, key, record, null, 0, 0));
+            history.claims.add(new Signature(-1, moment, key, record, null, List.of(), 0, 0));
             hosts.get(moment.host()).addLine("claims " + record.getHeader().rank() + " with key " + key);
             return;
         }
@@ -169,9 +169,16 @@ final class HostingCluster implements NodeCustomizer {
                 key,
                 record,
                 body == null ? null : findCall(body),
+                body == null ? List.of() : body.entryPoints(),
                 body == null
                         ? 0
-                        : Math.min(expiryMillis, body.entryPoints().get(0).expiresAtMillis() - originMillis),
+                        : Math.min(
+                                expiryMillis,
+                                body.entryPoints().stream()
+                                                .mapToLong(EntryPoint::expiresAtMillis)
+                                                .max()
+                                                .orElseThrow()
+                                        - originMillis),
                 expiryMillis);
         history.signatures.add(signature);
         hosts.get(moment.host())

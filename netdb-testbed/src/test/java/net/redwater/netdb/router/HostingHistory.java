@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.EntryPoint;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,9 @@ final class HostingHistory {
         /** Null for a withdrawal, whose record does not name its call. */
         final @Nullable Call call;
 
+        /** The signer's, and then those of other hosts. */
+        final List<EntryPoint> entryPoints;
+
         /** When its last entry point expires. */
         final long lapseMillis;
 
@@ -175,6 +179,7 @@ final class HostingHistory {
                 int key,
                 SignedRecord record,
                 @Nullable Call call,
+                List<EntryPoint> entryPoints,
                 long lapseMillis,
                 long expiryMillis) {
             this.id = id;
@@ -182,6 +187,7 @@ final class HostingHistory {
             this.key = key;
             this.record = record;
             this.call = call;
+            this.entryPoints = entryPoints;
             this.lapseMillis = lapseMillis;
             this.expiryMillis = expiryMillis;
         }

@@ -60,6 +60,10 @@ final class HostingOracle {
         READERS_DO_NOT_WIDEN,
         /** A call is not rejected for its readers if the current record has them all. */
         CURRENT_READERS_ARE_ACCEPTED,
+        /** A lookup lists every primary whose saved entry point is live, unless a later call has replaced all hosts. */
+        ACTIVE_HOSTS_ARE_LISTED,
+        /** A record carries one entry point of each other host: of its own key, for no further reader, and for no longer than that host gave it. */
+        CARRIED_HOSTS_ARE_VALID,
         /** Once the faults have ended, a host that reports no rejection keeps the service live. */
         SERVICE_STAYS_LIVE
     }
@@ -89,6 +93,7 @@ final class HostingOracle {
         history.lookups.forEach(this::checkLookup);
         history.listings.forEach(this::checkListing);
         new ReaderOracle(history, order, this).checkRecords();
+        new EntryPointOracle(history, order, this).checkRecords();
         violations.sort(Comparator.comparingLong(Violation::millis));
         return violations;
     }

@@ -28,12 +28,16 @@ public final class ServiceRecordOptions {
 
     @Option(
             names = "--entry-point",
-            required = true,
             arity = "1..*",
             paramLabel = "ROUTER_KEY:TUNNEL_ID[@EXPIRY]",
             description =
                     "A gateway router and a tunnel ID from 0 to 4294967295. At most 16. EXPIRY is a duration from each publish such as 10m, or a time such as 2027-01-31T12:00:00Z. Default: the record's.")
-    private List<EntryPoint> entryPoints;
+    private List<EntryPoint> entryPoints = new ArrayList<>();
+
+    @Option(
+            names = "--no-entry-points",
+            description = "In place of --entry-point: take this host out of a service that has other active hosts.")
+    private boolean hasNoEntryPoints;
 
     @Option(
             names = "--option",
@@ -119,6 +123,9 @@ public final class ServiceRecordOptions {
     }
 
     ObjectNode toRequest() throws IOException {
+        if (entryPoints.isEmpty() != hasNoEntryPoints) {
+            throw new IllegalArgumentException("expected either --entry-point or --no-entry-points");
+        }
         ServiceRecord record = new ServiceRecord(
                 entryPoints,
                 OptionTexts.parseOptions("--option", optionTexts),

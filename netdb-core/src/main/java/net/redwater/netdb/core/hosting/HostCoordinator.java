@@ -308,6 +308,10 @@ final class HostCoordinator implements PublicationListener {
         return policy == ReaderPolicy.WIDEN && !stopped ? OptionalLong.of(wideningMillis) : OptionalLong.empty();
     }
 
+    HostRole getRole() {
+        return role;
+    }
+
     boolean isWaitingForOtherHost() {
         return waitingForOtherHost && !stopped;
     }
@@ -533,14 +537,18 @@ final class HostCoordinator implements PublicationListener {
         return false;
     }
 
-    /** A primary learns of another host only from the replies to its publishes. */
+    /** A primary learns of another host only from the replies to its publishes. One that carries its entry points has not superseded it. */
     private void handlePublishCheck(RecordProbe.Version version) {
+        SignedRecord shownRecord = version.record();
         if (!stopped
                 && signer.hasSigned()
                 && signer.isSupersededBy(version.stamp())
                 && !host.isKeyRetired()
                 && getWallTimeMillis() < version.lapseAtMillis()
-                && version.stamp().version() != reportedVersion) {
+                && version.stamp().version() != reportedVersion
+                && (shownRecord == null
+                        || !host.otherHosts.isSharedRecord(
+                                shownRecord, active && !republisher.hasLapsed() ? record : null))) {
             reportedVersion = version.stamp().version();
             listener.handleOtherHost(reportedVersion, version.lapseAtMillis(), true);
         }

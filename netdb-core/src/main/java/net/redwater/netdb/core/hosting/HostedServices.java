@@ -2,8 +2,11 @@ package net.redwater.netdb.core.hosting;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.runtime.Environment;
+import net.redwater.netdb.core.wire.ByteReader;
 
 /** What the publishers of one router share, so that its own record is not published together with a service's (R12), nor thousands of services at once. */
 public final class HostedServices {
@@ -13,11 +16,15 @@ public final class HostedServices {
     /** Bounds the timers of the resumed services while the clock is unverified. */
     private static final int MAX_CLOCK_POLLS_PER_MILLISECOND = 10;
 
+    private final CryptoSuite crypto;
+    private final byte[] labelKey;
     private final PublishWindow window;
     private final ScheduleStore scheduleStore;
     private final Set<Republisher> republishers = new LinkedHashSet<>();
 
-    HostedServices(Environment environment, NetworkParameters parameters) {
+    HostedServices(Environment environment, NetworkParameters parameters, byte[] routerSeed) {
+        crypto = environment.crypto();
+        labelKey = crypto.deriveKey(routerSeed, "netdb host label");
         scheduleStore = new ScheduleStore(environment, parameters);
         window = new PublishWindow(environment.clock(), environment.scheduler());
     }
@@ -25,6 +32,12 @@ public final class HostedServices {
     /** Returns the window of the operations that are off their schedule and have no caller. */
     PublishWindow getWindow() {
         return window;
+    }
+
+    /** Returns the label by which this router recognizes its own entry points in the records of {@code service}, also after losing its disk. */
+    int deriveHostLabel(ServiceIdentity service) {
+        // The set bit keeps it from being SharedRecord.NO_LABEL.
+        return new ByteReader(crypto.hmac(labelKey, service.address().key().toByteArray())).readInt() | 1;
     }
 
     long getClockPollIntervalMillis() {

@@ -34,8 +34,11 @@ final class PublishQueue implements PublishOperation.Listener {
     /** A lookup then accepts provisional answers, so that a claim and a store can follow. */
     private static final long MAX_SEARCH_MILLIS = 2000;
 
-    /** The unit of the random delay that separates competing hosts, about one round trip. */
-    private static final long CONFLICT_BACKOFF_MILLIS = 500;
+    /** After more conflicts than this, a call skips every second slot at random. */
+    private static final int MIN_SKIPPING_CONFLICT_COUNT = 3;
+
+    /** A call has time for several slots. */
+    private static final long MAX_SLOT_MILLIS = 2048;
 
     /** The attempts of a claim are as close as those of a lookup, because a store must follow within the same call. */
     private static final long INITIAL_CLAIM_BACKOFF_MILLIS = 100;
@@ -85,6 +88,11 @@ final class PublishQueue implements PublishOperation.Listener {
 
     /** The refusals by higher terms since the queue was last empty without a store. */
     private int conflictCount;
+
+    /** The monotonic time at which the last claim began, and the time from the last one's start to its grant or refusal. */
+    private long claimStartMillis;
+
+    private long claimMillis;
 
     PublishQueue(Publish.Parts parts, ServiceHost host) {
         this.parts = parts;
@@ -149,6 +157,7 @@ final class PublishQueue implements PublishOperation.Listener {
 
     @Override
     public void handleNewerHeader(SignedRecord newerHeader) {
+        claimMillis = context.getMonotonicMillis() - claimStartMillis;
         host.handleShownHeader(newerHeader);
         if (!newerHeader.isClaim()) {
             ServicePublish call = waitingCalls.element();
@@ -172,6 +181,7 @@ final class PublishQueue implements PublishOperation.Listener {
 
     @Override
     public void handleResult(OperationResult result) {
+        claimMillis = context.getMonotonicMillis() - claimStartMillis;
         PublishOperation operation = Objects.requireNonNull(claim);
         if (!(result instanceof OperationResult.Saved)) {
             failServedCalls(result);
@@ -200,10 +210,20 @@ final class PublishQueue implements PublishOperation.Listener {
 
     private void handleConflict() {
         informedCalls.clear();
-        waitFor(
-                conflictCount++ == 0
-                        ? 0
-                        : context.environment().random().nextLong(conflictCount * CONFLICT_BACKOFF_MILLIS));
+        waitFor(conflictCount++ == 0 ? 0 : computeSlotDelayMillis());
+    }
+
+    /**
+     * Returns the time until the next slot begins. Competing hosts then claim together, and the highest claim has the whole slot for its store.
+     * After random delays they would keep deposing each other. Slots are powers of two, so those of slower hosts begin with one of faster hosts.
+     */
+    private long computeSlotDelayMillis() {
+        long slotMillis = Math.min(MAX_SLOT_MILLIS, 2 * Long.highestOneBit(1 + claimMillis + claimMillis / 4));
+        // If the slot is too short, two hosts could otherwise depose each other in turns for good.
+        int slotCount = conflictCount > MIN_SKIPPING_CONFLICT_COUNT
+                ? 1 + context.environment().random().nextInt(2)
+                : 1;
+        return slotCount * slotMillis - Math.floorMod(parts.signer().getPublishTimeMillis(), slotMillis);
     }
 
     private void scheduleAdvance() {
@@ -347,6 +367,7 @@ final class PublishQueue implements PublishOperation.Listener {
 
     private void startClaim(Rank term) {
         enterState(State.CLAIMING);
+        claimStartMillis = context.getMonotonicMillis();
         servedCalls.addAll(waitingCalls);
         waitingCalls.element().reportClaim(term);
         Backoff backoff =

@@ -71,6 +71,11 @@ public final class Publisher {
     /** A publish of a replaced coordinator obeys the role that the host has now. */
     private final ServicePublish.RoleCheck currentRoleCheck = new ServicePublish.RoleCheck() {
         @Override
+        public HostRole findRole() {
+            return Objects.requireNonNull(coordinator).getRole();
+        }
+
+        @Override
         public boolean isReadRequired() {
             return Objects.requireNonNull(coordinator).isReadRequired();
         }
@@ -98,7 +103,8 @@ public final class Publisher {
         scheduleSlot = services.getScheduleStore().getSlot(owner);
         parts = new Publish.Parts(context, owner, signer, operations, new OperationGuard(context), backoff);
         host = owner instanceof ServiceIdentity service
-                ? new ServiceHost(context, service, signer, versionMemory, restrictionMemory)
+                ? new ServiceHost(
+                        context, service, signer, versionMemory, restrictionMemory, services.deriveHostLabel(service))
                 : null;
         republisher = new Republisher(
                 context,

@@ -22,7 +22,7 @@ public final class PublisherFactory {
             ClientFactory clientFactory) {
         this.clientFactory = clientFactory;
         restrictionMemory = new RestrictionMemory(environment, parameters, routerIdentity.seed());
-        hostedServices = new HostedServices(environment, parameters);
+        hostedServices = new HostedServices(environment, parameters, routerIdentity.seed());
     }
 
     public Publisher createPublisher(ServiceIdentity service, TunnelPool tunnels) {

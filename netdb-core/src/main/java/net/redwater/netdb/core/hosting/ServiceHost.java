@@ -5,15 +5,17 @@ import java.util.Objects;
 import net.redwater.netdb.core.client.ClientContext;
 import net.redwater.netdb.core.client.ShownRecords;
 import net.redwater.netdb.core.client.VersionMemory;
-import net.redwater.netdb.core.record.BodyCodec;
 import net.redwater.netdb.core.record.ClientPublicKey;
 import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.RecordValidator;
 import net.redwater.netdb.core.record.RejectionReason;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SharedRecord;
+import net.redwater.netdb.core.record.SharedRecordCodec;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TermRules;
 import net.redwater.netdb.core.record.VersionStamp;
@@ -27,6 +29,7 @@ final class ServiceHost {
     final ReaderGuard readers;
     final RecordProbe probe;
     final KeyRepair repair;
+    final OtherHosts otherHosts;
 
     private final ClientContext context;
     private final ServiceIdentity service;
@@ -62,13 +65,15 @@ final class ServiceHost {
             ServiceIdentity service,
             RecordSigner signer,
             VersionMemory versionMemory,
-            RestrictionMemory restrictionMemory) {
+            RestrictionMemory restrictionMemory,
+            int hostLabel) {
         this.context = context;
         this.service = service;
         this.signer = signer;
         term = new HostTerm(context, signer, service.delegation());
         repair = new KeyRepair(context);
         readers = new ReaderGuard(context.environment().crypto(), service, restrictionMemory);
+        otherHosts = new OtherHosts(context, service, readers, hostLabel);
         probe = new RecordProbe(context, service, versionMemory, this::handleObservedRecord);
     }
 
@@ -139,6 +144,9 @@ final class ServiceHost {
         if (lastSignature == null || !lastSignature.term.equals(heldTerm)) {
             return heldTerm;
         }
+        if (otherHosts.isDepositionLikely()) {
+            return null;
+        }
         ServiceRecord previous = lastSignature.body;
         return term.findNextTerm(
                 (previous == null || body == null)
@@ -160,20 +168,26 @@ final class ServiceHost {
                                 body.hasReaderOutside(previous)));
     }
 
-    SignedRecord signRecord(Rank nextTerm, @Nullable ServiceRecord body) {
+    /** {@code role} is null unless this router republishes {@code body}. */
+    SignedRecord signRecord(Rank nextTerm, @Nullable ServiceRecord body, @Nullable HostRole role) {
         Environment environment = context.environment();
-        byte[] encodedBody = body == null
-                ? readers.encodeWithdrawal(environment, outrankedRecord)
-                : BodyCodec.encode(
-                        environment,
-                        service,
+        SharedRecord shared = body == null
+                ? null
+                : otherHosts.mergeRecord(
                         Objects.requireNonNull(
                                         body.findLivePart(environment.clock().getWallTimeMillis()))
-                                .resolveLifetimes(signer.getPublishTimeMillis()));
+                                .resolveLifetimes(signer.getPublishTimeMillis()),
+                        role,
+                        term);
+        byte[] encodedBody = shared == null
+                ? readers.encodeWithdrawal(environment, outrankedRecord)
+                : SharedRecordCodec.encode(environment, service, shared);
         isRetained |=
                 readers.isRestricted() || (body == null ? encodedBody.length > 0 : body.authorizedClients() != null);
         outrankedRecord = null;
-        return recordSignature(signer.signServiceRecord(nextTerm, isRetained, encodedBody), body);
+        SignedRecord record = signer.signServiceRecord(nextTerm, isRetained, encodedBody);
+        otherHosts.handleOwnRecord(record, shared == null ? List.of() : shared.otherHosts());
+        return recordSignature(record, body);
     }
 
     /** Applies {@link RecordSigner#redateRecord} if the term of {@code record} is still held. */
@@ -182,12 +196,17 @@ final class ServiceHost {
         SignedRecord redatedRecord = record.getHeader().rank().getTerm().equals(term.findNextTerm(false))
                 ? signer.redateRecord(record)
                 : null;
-        return redatedRecord == null ? null : recordSignature(redatedRecord, body);
+        if (redatedRecord == null) {
+            return null;
+        }
+        otherHosts.handleOwnRecord(redatedRecord);
+        return recordSignature(redatedRecord, body);
     }
 
     /** {@code record} is an earlier process's save of {@code body}, and the last that this key has signed on this disk. */
     void resumeTerm(SignedRecord record, ServiceRecord body) {
         term.resumeTerm(record);
+        otherHosts.handleOwnRecord(record);
         lastSignature = new Signature(record.getHeader().rank().getTerm(), body);
         isRetained |= TermRules.isRetained(
                 record.getHeader().rank(), record.getHeader().retained());
@@ -225,6 +244,7 @@ final class ServiceHost {
     private void handleObservedRecord(SignedRecord record) {
         RecordHeader header = record.getHeader();
         signer.handleObservedRecord(record);
+        otherHosts.handleShownRecord(record);
         handleRank(header);
         Rank announcedRank = readers.readAnnouncedRank(record);
         term.handleShownClaim(announcedRank);

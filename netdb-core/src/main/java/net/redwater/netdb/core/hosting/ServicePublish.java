@@ -7,6 +7,7 @@ import net.redwater.netdb.core.client.AttemptScheduler;
 import net.redwater.netdb.core.client.OperationGuard;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.record.Delegation;
+import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.Rank;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RejectionReason;
@@ -31,6 +32,11 @@ final class ServicePublish extends Publish {
     /** What the role of a host adds to the conditions of its publishes. */
     interface RoleCheck {
         RoleCheck NONE = new RoleCheck() {};
+
+        /** Returns null unless the router republishes the record. */
+        default @Nullable HostRole findRole() {
+            return null;
+        }
 
         /** Returns whether the publish must neither claim nor sign before a lookup has read the replicas. */
         default boolean isReadRequired() {
@@ -203,7 +209,7 @@ final class ServicePublish extends Publish {
         state = State.STORING;
         waitTimer.cancel();
         signMonotonicMillis = context.getMonotonicMillis();
-        storeRecord(host.signRecord(term, body), claim);
+        storeRecord(host.signRecord(term, body, roleCheck.findRole()), claim);
     }
 
     @Override

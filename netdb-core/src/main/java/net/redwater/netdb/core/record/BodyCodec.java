@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between bodies and their stored bytes. A service's body is encrypted under the secret in its address. */
 public final class BodyCodec {
-    private static final int SALT_BYTES = 16;
+    static final int SALT_BYTES = 16;
     static final int ENCRYPTION_OVERHEAD_BYTES = SALT_BYTES + CryptoSuite.TAG_BYTES;
 
     private static final byte[] NO_ASSOCIATED_DATA = {};
@@ -27,18 +27,16 @@ public final class BodyCodec {
         if (!(owner instanceof ServiceIdentity service)) {
             return body.encode();
         }
-        byte[] plaintext = body.encode();
-        List<ClientPublicKey> clients = ((ServiceRecord) body).authorizedClients();
-        if (clients != null) {
-            plaintext = ClientEnvelope.seal(environment, service, clients, plaintext);
-        }
-        return encrypt(environment, service.address(), plaintext);
+        return SharedRecordCodec.encode(
+                environment, service, new SharedRecord((ServiceRecord) body, SharedRecord.NO_LABEL, List.of()));
     }
 
     static byte[] encrypt(Environment environment, ServiceAddress address, byte[] plaintext) {
-        CryptoSuite crypto = environment.crypto();
-        // A random salt, not the version, makes the key unique: two hosts may sign the same version.
-        byte[] salt = environment.generateRandomBytes(SALT_BYTES);
+        return encrypt(environment.crypto(), address, environment.generateRandomBytes(SALT_BYTES), plaintext);
+    }
+
+    /** A random {@code salt}, not the version, makes the key unique: two hosts may sign the same version. */
+    static byte[] encrypt(CryptoSuite crypto, ServiceAddress address, byte[] salt, byte[] plaintext) {
         byte[] ciphertext = crypto.seal(crypto.hmac(address.getSecret(), salt), 0, NO_ASSOCIATED_DATA, plaintext);
         return new ByteWriter().writeBytes(salt).writeBytes(ciphertext).toByteArray();
     }
@@ -51,6 +49,14 @@ public final class BodyCodec {
         if (owner.getRecordType() == RecordType.ROUTER) {
             return RouterRecord.decode(record.getBody());
         }
+        byte[] plaintext = openServiceBody(crypto, owner, record);
+        return plaintext == null
+                ? null
+                : ServiceRecord.decode(plaintext, record.getHeader().expiresAtMillis());
+    }
+
+    /** Returns the plaintext that {@link #decode} parses. */
+    static byte @Nullable [] openServiceBody(CryptoSuite crypto, LookupTarget owner, SignedRecord record) {
         ServiceAddress address =
                 owner instanceof AuthorizedAddress authorized ? authorized.address() : (ServiceAddress) owner;
         byte[] plaintext = decrypt(crypto, address, record.getBody());
@@ -59,9 +65,7 @@ public final class BodyCodec {
                     ? ClientEnvelope.open(crypto, authorized, plaintext)
                     : null;
         }
-        return plaintext == null
-                ? null
-                : ServiceRecord.decode(plaintext, record.getHeader().expiresAtMillis());
+        return plaintext;
     }
 
     /** Removes the encryption under the secret of {@code address}, or throws {@link MalformedMessageException}. */

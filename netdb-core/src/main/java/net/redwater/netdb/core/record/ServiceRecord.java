@@ -84,8 +84,8 @@ public record ServiceRecord(
             throw new MalformedMessageException(
                     "entry point count is " + entryPointCount + ", expected at most " + MAX_ENTRY_POINTS);
         }
-        // No field is known yet. Replicas keep the signed bytes.
-        Extensions.read(reader, header == entryPointCount ? 0 : reader.readU8(), Extensions.MAX_BYTES);
+        // Only hosts use a field.
+        readExtensions(reader, header);
         for (int count = entryPointCount; count > 0; count--) {
             EntryPoint entryPoint = EntryPoint.read(reader);
             entryPoints.add(
@@ -96,6 +96,15 @@ public record ServiceRecord(
         return new ServiceRecord(entryPoints, optionsReader.apply(reader));
     }
 
+    static Extensions decodeExtensions(byte[] plaintext) {
+        ByteReader reader = new ByteReader(plaintext);
+        return readExtensions(reader, reader.readU8());
+    }
+
+    private static Extensions readExtensions(ByteReader reader, int header) {
+        return Extensions.read(reader, (header & EXTENSIONS_FLAG) == 0 ? 0 : reader.readU8(), Extensions.MAX_BYTES);
+    }
+
     /** Parses a record that this router has stored in order to publish it. */
     public static ServiceRecord decodeStored(byte[] plaintext) {
         return decode(plaintext, EntryPoint.RECORD_EXPIRY, RecordOptions::readStored);
@@ -103,8 +112,17 @@ public record ServiceRecord(
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter().writeU8(entryPoints.size());
-        entryPoints.forEach(entryPoint -> entryPoint.write(writer));
+        return encode(entryPoints, Extensions.NONE);
+    }
+
+    /** Encodes this record with {@code allEntryPoints} in place of its own. */
+    byte[] encode(List<EntryPoint> allEntryPoints, Extensions extensions) {
+        ByteWriter writer =
+                new ByteWriter().writeU8(allEntryPoints.size() | (extensions.isEmpty() ? 0 : EXTENSIONS_FLAG));
+        if (!extensions.isEmpty()) {
+            extensions.write(writer.writeU8(extensions.getByteCount()));
+        }
+        allEntryPoints.forEach(entryPoint -> entryPoint.write(writer));
         RecordOptions.write(options, writer);
         return writer.toByteArray();
     }

@@ -26,6 +26,9 @@ public final class Extensions {
     /** The voter's network document. */
     public static final int DOCUMENT_TAG = 8;
 
+    /** In a service's record, the other hosts whose entry points it carries. */
+    public static final int HOSTS_TAG = 16;
+
     private static final int FIELD_HEADER_BYTES = 2;
 
     private final byte[] encoding;

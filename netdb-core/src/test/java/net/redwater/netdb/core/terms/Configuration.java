@@ -47,6 +47,10 @@ enum Configuration {
     EVICTION_AND_LOST_DISK,
     EXPIRY_AND_STOLEN_KEY,
     STANDBY,
+    ACTIVE_HOSTS,
+    ACTIVE_HOSTS_AND_READERS,
+    ACTIVE_HOSTS_AND_DELEGATIONS,
+    ACTIVE_HOSTS_AND_EXPIRY,
     ROTATION,
     ROTATION_AND_DELEGATIONS,
     ROTATION_AND_QUORUMS,
@@ -119,6 +123,33 @@ enum Configuration {
                         .withFeatures(Scenario.Feature.HOST_COPY);
             case WIDENING_AND_EXPIRY -> WIDENING.createBaseScenario().withTicks(2);
 
+            case ACTIVE_HOSTS ->
+                allowCalls(3)
+                        .withPublicRecord()
+                        .withHost(MASTER_KEY, 1, RENEW)
+                        .withHost(MASTER_KEY, 1, RENEW)
+                        .withHost(MASTER_KEY, 1, RENEW)
+                        .withFeatures(Scenario.Feature.ACTIVE_HOSTS);
+            case ACTIVE_HOSTS_AND_READERS ->
+                allowCalls(3)
+                        .withOneReplica()
+                        .withHost(MASTER_KEY, 2, REMOVE_A, WITHDRAW)
+                        .withHost(MASTER_KEY, 2, RENEW, WIDEN, RETRY)
+                        .withFeatures(Scenario.Feature.ACTIVE_HOSTS);
+            case ACTIVE_HOSTS_AND_DELEGATIONS ->
+                allowCalls(3)
+                        .withOneReplica()
+                        .withHost(1, 1, RENEW)
+                        .withHost(2, 1, RENEW)
+                        .withHost(2, 1, RENEW)
+                        .withFeatures(Scenario.Feature.ACTIVE_HOSTS);
+            case ACTIVE_HOSTS_AND_EXPIRY ->
+                allowCalls(3)
+                        .withOneReplica()
+                        .withHost(MASTER_KEY, 2, RENEW)
+                        .withHost(MASTER_KEY, 2, RENEW, TAKE_OVER)
+                        .withTicks(2)
+                        .withFeatures(Scenario.Feature.ACTIVE_HOSTS, HOST_RESTORE);
             case LIAR ->
                 allowRemovals(3).withTable(Quorums.createGroups("ABCD", "ABCD")).withLiars("A");
             case LIAR_AND_STOLEN_KEY ->

@@ -14,8 +14,19 @@ record Header(Rank rank, boolean isMasterKey, int date, int readers, Origin orig
      * @param earlierCalls the calls that had ended when {@code call} began
      * @param callsBeforePlaintext the calls that had ended when the application gave this record's plaintext
      * @param wideningCall the call whose permission to widen the signer has used, or 0
+     * @param entryPoints the calls whose entry points the record has, if the scenario has active hosts
      */
-    record Origin(Operation operation, long call, long earlierCalls, long callsBeforePlaintext, long wideningCall) {}
+    record Origin(
+            Operation operation,
+            long call,
+            long earlierCalls,
+            long callsBeforePlaintext,
+            long wideningCall,
+            long entryPoints) {
+        Origin(Operation operation, long call, long earlierCalls, long callsBeforePlaintext, long wideningCall) {
+            this(operation, call, earlierCalls, callsBeforePlaintext, wideningCall, 0);
+        }
+    }
 
     /** Stands for no record. It restricts no one, and every record is newer. */
     static final Header NONE =
@@ -31,7 +42,8 @@ record Header(Rank rank, boolean isMasterKey, int date, int readers, Origin orig
                 origin.call,
                 origin.earlierCalls,
                 origin.callsBeforePlaintext,
-                origin.wideningCall);
+                origin.wideningCall,
+                origin.entryPoints);
         return new Header(rank, isMasterKey, date, readers, origin, fingerprint);
     }
 

@@ -396,7 +396,8 @@ final class HostModel {
                 getCall(host, hostIndex),
                 host.earlierCalls,
                 host.operation.isWithdrawal() ? 0 : callsBeforePlaintext,
-                mayWiden(state, host) ? host.wideningCall : 0);
+                mayWiden(state, host) ? host.wideningCall : 0,
+                ActiveHostsModel.computeEntryPoints(scenario, rules, state, host, getCall(host, hostIndex)));
         long sequence = previousRank.sequence();
         for (Header header : state.headers) {
             // Two processes share a term only through a disk. The clock orders their records (T12).

@@ -7,6 +7,8 @@ import net.redwater.netdb.core.terms.Scenario.Feature;
  * The replicas of the next epoch are named by the 14 characters from P. */
 enum RandomConfiguration {
     SHARED_KEY,
+    /** A repair may lose the entry points of hosts until their next publish, so this has no lost disk. */
+    ACTIVE_HOSTS,
     DELEGATIONS_AND_STOLEN_KEY,
     EVICTED_RETIREMENTS,
     /** One table and one epoch, so that a burst of losses often leaves a key without a read. */
@@ -27,6 +29,7 @@ enum RandomConfiguration {
         }
         return switch (this) {
             case SHARED_KEY -> addHosts(scenario, 1, 1, 1).withLostDisks(20);
+            case ACTIVE_HOSTS -> addHosts(scenario, 1, 1, 1).withLiars("AGMPV").withFeatures(Feature.ACTIVE_HOSTS);
             case DELEGATIONS_AND_STOLEN_KEY -> addDelegations(scenario).withLostDisks(20);
             case EVICTED_RETIREMENTS ->
                 addHosts(scenario, 1, 2, Scenario.MASTER_KEY)

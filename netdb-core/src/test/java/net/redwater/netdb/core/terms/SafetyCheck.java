@@ -20,6 +20,12 @@ final class SafetyCheck {
         if (state.hasRejectedCallRetiredKey) {
             return Violation.REJECTED_CALL_RETIRES_A_KEY;
         }
+        Violation hostViolation = scenario.has(Feature.ACTIVE_HOSTS)
+                ? ActiveHostsModel.findViolation(scenario, replicaModel, state)
+                : null;
+        if (hostViolation != null) {
+            return hostViolation;
+        }
         for (Header saved : state.headers) {
             if (!state.isSaved(saved) || saved.origin().operation().isTheft()) {
                 continue;

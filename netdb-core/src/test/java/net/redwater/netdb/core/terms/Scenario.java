@@ -26,6 +26,8 @@ final class Scenario {
         /** The retirement stores are full, so replicas keep nothing beyond the retention. */
         EVICTED_RETIREMENTS,
         PRIVATE_KEY_FILE,
+        /** Records have entry points, and carry those of other hosts. */
+        ACTIVE_HOSTS,
         HOST_RESTORE,
         /** The second host runs on a copy of the first one's disk. */
         HOST_COPY,

@@ -40,7 +40,7 @@ final class TermModel {
                 scenario.hosts.get(0).hasMasterKey(),
                 0,
                 scenario.initialReaders,
-                new Header.Origin(Operation.RENEW, 1, 0, 0, 0));
+                new Header.Origin(Operation.RENEW, 1, 0, 0, 0, scenario.has(Feature.ACTIVE_HOSTS) ? 1 : 0));
         ModelState state = new ModelState(new Replica[scenario.getReplicaCount()], new Host[scenario.hosts.size()]);
         state.addHeader(record);
         state.endedCalls = 1;

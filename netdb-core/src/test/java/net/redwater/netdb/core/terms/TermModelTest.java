@@ -61,6 +61,7 @@ class TermModelTest {
     @ParameterizedTest
     @CsvSource({
         "BUG_38_CONCURRENT_CHANGES, READMITTED_CLIENT",
+        "ACTIVE_HOSTS, HIDDEN_HOST",
         "BUG_234, READMITTED_CLIENT",
         "BUG_323, READMITTED_CLIENT",
         "BUG_400, HIDDEN_SAVE",

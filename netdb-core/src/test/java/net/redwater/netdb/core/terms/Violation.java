@@ -14,6 +14,10 @@ enum Violation {
     RETIRED_KEY_WORKS,
     /** A standby's record supersedes a saved record of its own generation that is not about to expire. */
     DISPLACED_PRIMARY,
+    /** A record above a primary's live save has neither its entry point nor a later one, although no call has replaced all hosts. */
+    HIDDEN_HOST,
+    /** A record has an entry point that another key, which may be stolen, has published. */
+    ENTRY_POINT_OF_ANOTHER_KEY,
     /** A call that an earlier save rejects has retired the key of that save, so that no host publishes. */
     REJECTED_CALL_RETIRES_A_KEY,
     /** After the faults have stopped, the owner's claim and store give no readable save. */
