@@ -4,9 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -52,7 +50,7 @@ public final class Plan implements AddressTable {
     private final ServiceKeys serviceKeys;
     private final Population population;
     private final List<Endpoint> endpoints = new ArrayList<>();
-    private final Map<Endpoint, Integer> routerIndexes = new HashMap<>();
+    private final EndpointIndex routerIndexes;
     private final FloodfillTable initialTable;
     private final PlannedDocuments documents;
     private final NetworkDefinition network;
@@ -93,6 +91,7 @@ public final class Plan implements AddressTable {
                 new KeySpaceLocator(identities, network, measuredStartMillis, sybilNonces));
         resolver.resolveEvents();
         allocateEndpoints(endpointAllocator);
+        routerIndexes = new EndpointIndex(endpoints);
         partitions = new ArrayList<>(resolver.getPartitions());
         retirements = resolver.getRetirements();
         retiredKeyUses = resolver.getRetiredKeyUses();
@@ -202,7 +201,7 @@ public final class Plan implements AddressTable {
 
     @Override
     public int findRouterIndex(Endpoint endpoint) {
-        return routerIndexes.getOrDefault(endpoint, -1);
+        return routerIndexes.findIndex(endpoint);
     }
 
     /** Returns the floodfills that are established when the run starts. */
@@ -292,9 +291,7 @@ public final class Plan implements AddressTable {
 
     private void allocateEndpoints(IntFunction<Endpoint> endpointAllocator) {
         for (int index = endpoints.size(); index < getRouters().size(); index++) {
-            Endpoint endpoint = endpointAllocator.apply(index);
-            endpoints.add(endpoint);
-            routerIndexes.put(endpoint, index);
+            endpoints.add(endpointAllocator.apply(index));
         }
     }
 
