@@ -32,6 +32,7 @@ final class CatchUp {
     private final NetworkParameters parameters;
     private final PeerSessions sessions;
     private final Supplier<GapEvaluator> evaluatorFactory;
+    private final LossSources lossSources = new LossSources();
 
     /** The monotonic time at which a publisher last stored the held version of a key, while the key was in a gap. */
     private final Map<RoutingKey, Long> publishMillisByKey = new BoundedMap<>(MAX_PUBLISHED_KEY_COUNT);
@@ -90,7 +91,11 @@ final class CatchUp {
             // After the longest retention, every version and fence that the gap may lack has expired.
             long endMillis = getExpiryMillis(
                     gap, Math.max(parameters.getMaxRetentionMillis(), parameters.getFenceRetentionMillis()));
-            if (nowMillis < endMillis && !evaluator.isClosed(gap, gap.region(), nowMillis)) {
+            boolean isCopied = nowMillis < endMillis && evaluator.isClosed(gap, gap.region(), nowMillis);
+            if (isCopied) {
+                lossSources.recordClosedGap(gap, evaluator);
+            }
+            if (nowMillis < endMillis && !isCopied) {
                 long overdueMillis = gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
                 // No accurate clock gives a fresh term earlier. By then every peer that runs has been copied too.
                 long repairMillis = overdueMillis + 2 * parameters.maxClockSkewMillis();
@@ -134,6 +139,16 @@ final class CatchUp {
                     || clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getMaxRetentionMillis());
         });
         return closedGapsByUnheardPosition.keySet();
+    }
+
+    /** Takes note that the gaps of a lost disk have been opened, to start at {@code startMillis}. */
+    void recordLoss(long startMillis) {
+        lossSources.startCatchUp(startMillis, parameters.getMaxRetentionMillis());
+    }
+
+    /** Returns whether the catch-up of this floodfill's lost disk has relied on the peer at {@code position}, which has reported a loss. */
+    boolean revokeSource(long position) {
+        return lossSources.revokePeer(position, clock.getMonotonicMillis() - suspendedMillis.getAsLong());
     }
 
     void recordPublish(RoutingKey routingKey) {

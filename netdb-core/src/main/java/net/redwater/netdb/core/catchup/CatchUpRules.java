@@ -100,6 +100,16 @@ public final class CatchUpRules {
                                 && groups.getMembers().stream().anyMatch(isReady)));
     }
 
+    /**
+     * Returns whether the catch-up of a lost disk still holds after one of its sources has found its own disk to lack records. Liars
+     * within the tolerance revoke nothing, since the others make a read.
+     *
+     * @param isStillReady whether a member was ready for the catch-up, and has reported no loss since
+     */
+    static boolean outlastsLossOfSource(ReplicaGroups groups, Predicate<Contact> isStillReady) {
+        return QuorumPolicy.isRead(groups, isStillReady);
+    }
+
     /** Returns whether over two thirds of a floodfill and its {@code peerCount} peers have restarted together. */
     static boolean isNetworkRestart(int peerCount, int restartedPeerCount) {
         return 3 * (restartedPeerCount + 1) > 2 * (peerCount + 1);

@@ -42,7 +42,17 @@ public final class DiskVerifier {
     /** For each peer, the monotonic time at which this process last sent it the token that it remembers of it. */
     private final Map<Long, Long> sentMillisByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
 
+    private final Map<Long, PeerLoss> lossesByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
+
+    /** The latest loss count of a peer, and the monotonic time at which it was seen to change. */
+    private record PeerLoss(int count, long noticeMillis) {}
+
     private LongConsumer listener = peerPosition -> {};
+    private LongConsumer peerLossListener = peerPosition -> {};
+
+    /** How often this process has learned, after its start, that its disk lacks records. It wraps from 255 to 1. */
+    private int lossCount;
+
     private boolean rolledBack;
     private boolean saveScheduled;
     private boolean saving;
@@ -75,6 +85,17 @@ public final class DiskVerifier {
         listener = newListener;
     }
 
+    /** Sets the listener that gets the position of a peer which has given up the readiness that it may have claimed before. */
+    void setPeerLossListener(LongConsumer newListener) {
+        peerLossListener = newListener;
+    }
+
+    /** Returns the monotonic time before which the coverage of the peer at {@code peerPosition} may have been false. */
+    long getPeerLossMillis(long peerPosition) {
+        PeerLoss loss = lossesByPosition.get(peerPosition);
+        return loss == null ? Long.MIN_VALUE : loss.noticeMillis;
+    }
+
     long getStartMillis() {
         return startMillis;
     }
@@ -88,9 +109,10 @@ public final class DiskVerifier {
         return rolledBack;
     }
 
-    /** Takes note of a rollback that no write counter has shown. */
+    /** Takes note that the disk lacks records although this process may have claimed otherwise, and tells the peers from now on. */
     void recordRollback() {
         rolledBack = true;
+        lossCount = lossCount % 255 + 1;
     }
 
     boolean hasHeard(long peerPosition) {
@@ -131,7 +153,10 @@ public final class DiskVerifier {
         WriteToken own = createOwnToken();
         // A new counter would replace the one that the peer remembers, which may prove a rollback.
         return new WriteToken.Exchange(
-                hasHeard(peerPosition) ? own : WriteToken.NONE, getToken(peerPosition), getRestartAgeMillis());
+                hasHeard(peerPosition) ? own : WriteToken.NONE,
+                getToken(peerPosition),
+                getRestartAgeMillis(),
+                lossCount);
     }
 
     /** Remembers {@code token} at once. {@code callback} learns whether it, or a later one, is durable. */
@@ -149,6 +174,7 @@ public final class DiskVerifier {
         boolean wasRolledBack = rolledBack;
         checkOwnToken(token);
         if (rolledBack != wasRolledBack) {
+            recordRollback();
             listener.accept(peerPosition);
         }
     }
@@ -156,10 +182,22 @@ public final class DiskVerifier {
     public void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
         rememberToken(peerPosition, tokens.sender());
         handleOwnToken(peerPosition, tokens.receiver());
+        handleLossCount(peerPosition, tokens.lossCount());
         Boolean isJointRestart =
                 !state.isFirstStart() && tokens.restartAgeMillis() <= getRestartAgeMillis() + JOINT_RESTART_MILLIS;
         if (!isJointRestart.equals(jointRestartsByPosition.put(peerPosition, isJointRestart))) {
             listener.accept(peerPosition);
+        }
+    }
+
+    /** A count of 0 is that of a new process, or of a delayed message. */
+    private void handleLossCount(long peerPosition, int count) {
+        PeerLoss previous = lossesByPosition.get(peerPosition);
+        boolean isNewLoss = previous != null && count != previous.count && count != 0;
+        long noticeMillis = isNewLoss ? environment.clock().getMonotonicMillis() : getPeerLossMillis(peerPosition);
+        lossesByPosition.put(peerPosition, new PeerLoss(count, noticeMillis));
+        if (isNewLoss) {
+            peerLossListener.accept(peerPosition);
         }
     }
 

@@ -26,7 +26,8 @@ record GapEvaluator(
         long ownPosition,
         Coverage ownCoverage,
         boolean isNetworkRestart,
-        RecoveryCatchUp recovery) {
+        RecoveryCatchUp recovery,
+        DiskVerifier diskVerifier) {
     boolean isClosed(Gap gap, KeyRegion region, long nowMillis) {
         if (nowMillis < gap.startMillis()) {
             return false;
@@ -41,6 +42,13 @@ record GapEvaluator(
     /** Returns whether ready replicas make a read for {@code gap}, so that no restarted disk has to be trusted. */
     boolean hasReadyQuorum(Gap gap) {
         return hasReadyQuorum(gap, Set.of());
+    }
+
+    /** Returns the members of {@code groups} that count as ready for {@code gap}. */
+    List<Long> findReadyPositions(Gap gap, ReplicaGroups groups) {
+        return Gap.getPositions(groups).stream()
+                .filter(position -> isCounted(gap, gap.region(), groups, position, false))
+                .toList();
     }
 
     /** Returns whether the ready replicas that have been copied meet every wide save (T11). */
@@ -129,7 +137,8 @@ record GapEvaluator(
             return ownCoverage;
         }
         SessionReport report = sessions.findReport(position);
-        return report != null && report.includes(region, gap.startMillis()) ? report.coverage() : null;
+        long minStartMillis = Math.max(gap.startMillis(), diskVerifier.getPeerLossMillis(position));
+        return report != null && report.includes(region, minStartMillis) ? report.coverage() : null;
     }
 
     private record ReportEvidence(GapEvaluator evaluator, Gap gap, KeyRegion region) implements CatchUpRules.Evidence {

@@ -129,6 +129,7 @@ public final class ReadinessTracker {
         table = membership.getTable();
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
+        diskVerifier.setPeerLossListener(this::handlePeerLoss);
     }
 
     public void handleMigrationEnd() {
@@ -356,6 +357,19 @@ public final class ReadinessTracker {
         handleProgress();
     }
 
+    /** The disk becomes unusable at once, because the reply to the peer's request may carry this floodfill's coverage. */
+    private void handlePeerLoss(long peerPosition) {
+        if (lossHandled && catchUp.revokeSource(peerPosition)) {
+            lossHandled = false;
+            diskVerifier.recordRollback();
+        }
+        if (!state.gaps.isEmpty()) {
+            sessions.requestSession(peerPosition, getNowMillis());
+            catchUp.invalidateEvaluation();
+        }
+        handleProgress();
+    }
+
     private void handleProgress() {
         if (!isDiskUsable() || !state.gaps.isEmpty()) {
             scheduleEvaluation(EVALUATION_DELAY_MILLIS);
@@ -430,6 +444,7 @@ public final class ReadinessTracker {
         state.formerRanges = List.of();
         keptRanges = List.of();
         openDiskGaps(tables, false);
+        catchUp.recordLoss(getMinGapStartMillis());
         state.startWriting();
     }
 
@@ -510,7 +525,8 @@ public final class ReadinessTracker {
     private GapEvaluator createEvaluator() {
         boolean isNetworkRestart = CatchUpRules.isNetworkRestart(
                 sessions.getPeerPositions().size(), countPeers(diskVerifier::hasRestartedTogether));
-        return new GapEvaluator(sessions, placement.getPosition(), getCoverage(), isNetworkRestart, recovery);
+        return new GapEvaluator(
+                sessions, placement.getPosition(), getCoverage(), isNetworkRestart, recovery, diskVerifier);
     }
 
     private int countPeers(Predicate<Long> filter) {

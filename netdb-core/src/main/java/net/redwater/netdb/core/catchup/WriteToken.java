@@ -16,16 +16,16 @@ public record WriteToken(long counter, long mac) {
         writer.writeLong(counter).writeLong(mac);
     }
 
-    /** What each reconciliation message carries: the sender's token, the latest that it remembers of the receiver, and the time since the sender's restart, or {@link Long#MAX_VALUE} after a founder's first start. */
-    public record Exchange(WriteToken sender, WriteToken receiver, long restartAgeMillis) {
+    /** What each reconciliation message carries: the sender's token, the latest that it remembers of the receiver, and the time since the sender's restart, or {@link Long#MAX_VALUE} after a founder's first start. {@code lossCount} changes whenever the sender's running process gives up its readiness. */
+    public record Exchange(WriteToken sender, WriteToken receiver, long restartAgeMillis, int lossCount) {
         public static Exchange read(ByteReader reader) {
-            return new Exchange(WriteToken.read(reader), WriteToken.read(reader), reader.readLong());
+            return new Exchange(WriteToken.read(reader), WriteToken.read(reader), reader.readLong(), reader.readU8());
         }
 
         public void write(ByteWriter writer) {
             sender.write(writer);
             receiver.write(writer);
-            writer.writeLong(restartAgeMillis);
+            writer.writeLong(restartAgeMillis).writeU8(lossCount);
         }
     }
 }

@@ -2,9 +2,11 @@ package net.redwater.netdb.core.floodfill;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import net.redwater.netdb.core.catchup.PeerSessions;
 import net.redwater.netdb.core.catchup.SessionReport;
@@ -37,6 +39,7 @@ final class AntiEntropy implements PeerSessions {
     private final Map<Long, Peer> peersByPosition = new LinkedHashMap<>();
     private ReplicaRange range = ReplicaRange.EMPTY;
     private Runnable sessionListener = () -> {};
+    private Consumer<List<Contact>> removalListener = peers -> {};
     private long reportRevision;
     private boolean firstReportsUrgent;
 
@@ -51,6 +54,11 @@ final class AntiEntropy implements PeerSessions {
         sessionListener = listener;
     }
 
+    /** {@code listener} gets the peers with which this floodfill has started a last session, because it has lost its range. */
+    void setRemovalListener(Consumer<List<Contact>> listener) {
+        removalListener = listener;
+    }
+
     @Override
     public ReplicaRange getRange() {
         return range;
@@ -62,6 +70,8 @@ final class AntiEntropy implements PeerSessions {
             // The peers may have dropped this floodfill because they were restored, which the tokens in a last session
             // prove.
             peersByPosition.values().forEach(peer -> reconciler.reconcileOnce(peer.contact, range));
+            removalListener.accept(
+                    peersByPosition.values().stream().map(peer -> peer.contact).toList());
         }
         range = newRange;
         peersByPosition.forEach((position, peer) -> {

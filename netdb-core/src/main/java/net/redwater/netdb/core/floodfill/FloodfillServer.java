@@ -181,7 +181,8 @@ public final class FloodfillServer implements RequestHandler {
                 diskVerifier,
                 state.hasGaps());
         AntiEntropy antiEntropy = new AntiEntropy(environment, reconciler, state::hasGaps);
-        ProofSender proofSender = new ProofSender(environment.clock(), diskVerifier, reconciler, antiEntropy);
+        ProofSender proofSender = new ProofSender(environment, diskVerifier, reconciler, antiEntropy);
+        antiEntropy.setRemovalListener(proofSender::handleRemoval);
         reconciler.setReplyListener(proofSender::handleReply);
         membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         ReadinessTracker readinessTracker = new ReadinessTracker(

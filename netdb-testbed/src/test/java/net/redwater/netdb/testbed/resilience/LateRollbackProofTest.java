@@ -94,9 +94,8 @@ class LateRollbackProofTest {
         }
     }
 
-    /** The first floodfills catch up from the others, which are proven later and catch up from the first. */
+    /** The first floodfills catch up from the others, which are proven later and must not catch up from the first. */
     @Test
-    @KnownIssue(bug = "257", failure = "lookups after all proofs")
     void proofsThatArriveInTwoRoundsDenyNoRecord() {
         Fixture fixture = new Fixture(1);
         List<ServiceIdentity> services = fixture.restoreToBeforeAnAdmission();
