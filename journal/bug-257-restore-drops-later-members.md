@@ -43,10 +43,27 @@ The last row passed `volunteerStaysListedAfterARestoreToBeforeItsAdmission` in 1
 `volunteerThatARestoreHasDroppedProvesItWhenItReturns` gave false `NOT_FOUND`s with 1 of 3 salts. The likely cause is that one holder reaches the founders seconds apart, so that they catch up from each other in two rounds.
 It also failed up to 80% more lookups. The rule is worth another try once readiness can be revoked.
 
-## What stays open
+## Revoking readiness
 
+Answers used to stay wrong after all proofs, if those came in two rounds: the first floodfills caught up from the others, and were then their source. The objection to a revocation was that peers cannot
+verify a proof, so that liars could reopen gaps. But a replica can remember *who* was ready for its catch-up. It reopens only if the rest were no read, which tolerated liars cannot cause unless further replicas were missing then.
+
+`LateProofModelTest` searches 4 restored replicas with proofs, catch-ups and notices in every order. With the rule, the only final state has no ready replica. Without it, or if a revocation is not passed on, one stays ready.
+
+| Version | `proofsThatArriveInTwoRoundsDenyNoRecord` |
+|---|---|
+| Before | `NOT_FOUND` |
+| The revocation alone | `NOT_FOUND`. A trace showed that it worked, but that the second round never came: the volunteer's last sessions had been lost, and its next ones came one by one, with its readmission. |
+| The last sessions are also repeated | Passes |
+
+With both, the rule that founders restore any later backup was tried again. `volunteerStaysListedAfterARestoreToBeforeItsAdmission` passed, but `volunteerThatARestoreHasDroppedProvesItWhenItReturns`
+still failed, in the only run. So the guess above was wrong or incomplete. That was not traced, and the rule is not kept.
+
+The revocation costs one byte in each `RECONCILE` and its reply.
+
+## What stays open
 
 | Part | Why | Test that is expected to fail |
 |---|---|---|
-| Answers stay wrong if a later member reaches only some restored floodfills at first. | Those catch up from the others, and are then sources for them. Nothing revokes readiness when its source is proven. A rule for that was not built: peers cannot verify a proof, so liars could reopen the gaps of every replica that once had a new disk, which would fail lookups inside promise 1. | `proofsThatArriveInTwoRoundsDenyNoRecord` |
+| Answers are wrong until a later member has reached most restored floodfills. | To the others, this is a restart with kept disks. A successor that has caught up from them is not revoked either, only a floodfill that lost its own disk. | None |
 | The later members are dropped until they are admitted again. | No fix was built. Restored floodfills would have to adopt members from a minority's word. | `volunteerStaysListedAfterARestoreToBeforeItsAdmission` |
