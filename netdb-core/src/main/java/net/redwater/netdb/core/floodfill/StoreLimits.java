@@ -17,7 +17,7 @@ public record StoreLimits(int maxRecordCount, long maxBytes) {
     static final int FREE_RECORD_BYTES = 1024;
 
     /** The parsed header, the stamp and the index entries of one record or claim. */
-    private static final int ENTRY_OVERHEAD_BYTES = 700;
+    private static final int ENTRY_OVERHEAD_BYTES = 600;
 
     /** Keys are limited as if each took this much, so that the free growth of small records cannot fill the store. */
     private static final int MIN_BYTES_PER_KEY = 2048;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** A store is limited by bytes, whatever the number of its keys. Every floodfill is a replica of every key. */
 class StoreLimitsTest {
     private static final int MAX_BYTES = 100_000;
-    private static final int LARGE_RECORD_BYTES = 4000;
+    private static final int LARGE_RECORD_BYTES = 4100;
     private static final int SMALL_RECORD_BYTES = 200;
 
     /** Each takes 4,700 bytes of heap. */

@@ -21,17 +21,11 @@ public final class PageSize {
     public static void convertFile(Path file) throws IOException {
         try (Connection connection = SqliteSchema.openConnection(file);
                 Statement statement = connection.createStatement()) {
-            if (readPageBytes(statement) != BYTES) {
+            if (SqliteSchema.readPageBytes(statement) != BYTES) {
                 rewritePages(file, statement);
             }
         } catch (SQLException exception) {
             throw new IOException("cannot open " + file + ": " + exception.getMessage(), exception);
-        }
-    }
-
-    private static int readPageBytes(Statement statement) throws SQLException {
-        try (ResultSet row = statement.executeQuery("PRAGMA page_size")) {
-            return row.next() ? row.getInt(1) : 0;
         }
     }
 

@@ -22,6 +22,8 @@ final class SqliteSchema {
     /** From this version on, a checksum that is NULL is damage. */
     private static final int MIN_CHECKSUM_VERSION = 3;
 
+    private static final int CHECKPOINT_BYTES = 4_096_000;
+
     private static final String CREATE_TABLE = """
             CREATE TABLE IF NOT EXISTS entries (
               namespace INTEGER NOT NULL,
@@ -77,6 +79,7 @@ final class SqliteSchema {
                 throw new SQLException("schema version is " + version + ", but this release supports version " + VERSION
                         + "; a newer release wrote the file, or its header is damaged");
             }
+            limitLog(connection);
             try {
                 migrateSchema(connection);
             } catch (SQLException exception) {
@@ -90,6 +93,20 @@ final class SqliteSchema {
         } catch (SQLException exception) {
             connection.close();
             throw exception;
+        }
+    }
+
+    /** SQLite counts the log in pages, so small ones would make it checkpoint eight times as often. */
+    private static void limitLog(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_BYTES / readPageBytes(statement));
+        }
+    }
+
+    static int readPageBytes(Statement statement) throws SQLException {
+        try (ResultSet row = statement.executeQuery("PRAGMA page_size")) {
+            row.next();
+            return row.getInt(1);
         }
     }
 
