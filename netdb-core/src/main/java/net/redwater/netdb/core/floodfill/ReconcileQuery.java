@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Asks a peer to list the versions in {@code range} that it has committed after {@code cursor}, and that the requester may lack.
  *
  * @param logId names the peer's process, to which {@code cursor} belongs
+ * @param copied what earlier sessions have listed below {@code cursor}, for another range
  * @param catchUp whether every page is to list obsolete versions too, and the first to include the peer's {@link Coverage}
  * @param digests the requester's digests of {@code window} for the first page of a session; null for the later ones
  * @param retirements null unless this is a catch-up
@@ -22,6 +23,7 @@ record ReconcileQuery(
         Window window,
         long logId,
         long cursor,
+        CopiedPrefix copied,
         boolean catchUp,
         @Nullable BucketDigests digests,
         Comparison comparison,
@@ -68,6 +70,27 @@ record ReconcileQuery(
         }
     }
 
+    /** The requester has copied the peer's log up to {@code cursor} within {@code range}, except for the versions that were obsolete. */
+    record CopiedPrefix(ReplicaRange range, long cursor) {
+        static final CopiedPrefix NONE = new CopiedPrefix(ReplicaRange.EMPTY, 0);
+
+        static CopiedPrefix read(ByteReader reader) {
+            return new CopiedPrefix(ReplicaRange.read(reader), reader.readLong());
+        }
+
+        void write(ByteWriter writer) {
+            range.write(writer);
+            writer.writeLong(cursor);
+        }
+
+        /** A version whose retention ends by {@code obsoleteMillis} may have been left out, or deleted since. */
+        boolean contains(RecordStore.Entry entry, long obsoleteMillis) {
+            return entry.sequence() <= cursor
+                    && entry.retentionEndMillis() > obsoleteMillis
+                    && range.contains(entry.getRoutingKey());
+        }
+    }
+
     /** The buckets in {@code bucketMask} differed when the peer's log ended at {@code sequence}. */
     record Comparison(long sequence, int bucketMask) {
         static final Comparison NONE = new Comparison(0, 0);
@@ -94,6 +117,7 @@ record ReconcileQuery(
                         reader.readLong()),
                 reader.readLong(),
                 reader.readLong(),
+                CopiedPrefix.read(reader),
                 reader.readBoolean(),
                 reader.readBoolean() ? BucketDigests.read(reader) : null,
                 Comparison.read(reader),
@@ -110,7 +134,8 @@ record ReconcileQuery(
         window.range.write(writer);
         window.peerRange.write(writer);
         writer.writeLong(window.sinceMillis).writeLong(window.wallTimeMillis).writeLong(window.salt);
-        writer.writeLong(logId).writeLong(cursor).writeBoolean(catchUp).writeBoolean(digests != null);
+        copied.write(writer.writeLong(logId).writeLong(cursor));
+        writer.writeBoolean(catchUp).writeBoolean(digests != null);
         if (digests != null) {
             digests.write(writer);
         }
@@ -127,6 +152,6 @@ record ReconcileQuery(
 
     /** Returns whether the query continues a log other than {@code peerLogId}, so that the requester must start over. */
     boolean isOutdated(long peerLogId) {
-        return logId != peerLogId && (cursor != 0 || window.sinceMillis != 0 || digests == null);
+        return logId != peerLogId && (cursor != 0 || copied.cursor != 0 || window.sinceMillis != 0 || digests == null);
     }
 }

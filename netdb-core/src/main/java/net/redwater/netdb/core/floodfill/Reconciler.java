@@ -192,6 +192,9 @@ final class Reconciler {
                     window,
                     progress.logId,
                     isResumed ? progress.cursor : 0,
+                    isResumed || progress.clockRevision != clockRevision
+                            ? ReconcileQuery.CopiedPrefix.NONE
+                            : new ReconcileQuery.CopiedPrefix(progress.range, progress.cursor),
                     coverageRequested,
                     window.computeDigests(store),
                     ReconcileQuery.Comparison.NONE,
@@ -265,6 +268,7 @@ final class Reconciler {
                             query.window(),
                             reply.logId(),
                             reply.cursor(),
+                            query.copied(),
                             coverageRequested,
                             null,
                             reply.comparison(),

@@ -156,6 +156,7 @@ final class ReconciliationHandler {
                     && !BucketDigests.isInBuckets(routingKey, comparison.bucketMask())
                     && window.contains(entry);
             if (!isMatched
+                    && !query.copied().contains(entry, window.wallTimeMillis() + parameters.maxClockSkewMillis())
                     && (query.catchUp() || entry.retentionEndMillis() > wallTimeMillis)
                     && window.range().contains(routingKey)) {
                 if (page.getLength() + StampedKey.MAX_BYTES > Request.MAX_BLOB_BYTES) {

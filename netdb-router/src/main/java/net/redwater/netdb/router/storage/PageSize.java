@@ -3,7 +3,6 @@ package net.redwater.netdb.router.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import net.redwater.netdb.router.runtime.AsyncLogger;
