@@ -11,6 +11,7 @@ import net.redwater.netdb.core.hosting.HostedServices;
 import net.redwater.netdb.core.hosting.Publisher;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Scheduler;
 
@@ -24,6 +25,20 @@ final class PublisherTable {
     /** After a single publish the tunnels are kept this long, in case another follows. */
     private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
+    /** The rest of the heap is for calls in progress, the memory of versions and the collector. */
+    private static final int HEAP_SHARE_PERCENT = 50;
+
+    /** What a service takes of the heap, and of a list of all services; see journal/large-hosts.md. */
+    private static final int HEAP_BYTES_PER_SERVICE = 9000;
+
+    private static final int HEAP_BYTES_PER_RECORD_BYTE = 6;
+    private static final int HEAP_BYTES_PER_OPTION = 200;
+    private static final int HEAP_BYTES_PER_CLIENT = 300;
+
+    private final long maxHeapBytes;
+    private final Map<RecordKey, Long> reservedBytesByKey = new HashMap<>();
+    private long reservedBytes;
+
     private final Function<ServiceIdentity, Publisher> publisherFactory;
     private final Scheduler scheduler;
     private final Map<RecordKey, Publisher> ownedPublishers = new HashMap<>();
@@ -34,7 +49,8 @@ final class PublisherTable {
 
     private record IdlePublisher(byte[] seed, Publisher publisher, Cancellable idleTimer) {}
 
-    PublisherTable(Function<ServiceIdentity, Publisher> publisherFactory, Scheduler scheduler) {
+    PublisherTable(Function<ServiceIdentity, Publisher> publisherFactory, Scheduler scheduler, long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.publisherFactory = publisherFactory;
         this.scheduler = scheduler;
     }
@@ -87,6 +103,41 @@ final class PublisherTable {
         return Optional.empty();
     }
 
+    /** Refuses a record that the heap cannot hold beside those of the other services. One that does not grow always fits. */
+    Optional<Failure> findHeapShortage(ServiceIdentity service, ServiceRecord record) {
+        long addedBytes = estimateHeapBytes(record)
+                - reservedBytesByKey.getOrDefault(service.address().key(), 0L);
+        return reservedBytes + addedBytes <= maxHeapBytes / 100 * HEAP_SHARE_PERCENT
+                ? Optional.empty()
+                : Optional.of(
+                        new Failure.Rejected(
+                                "the records of this router's services fill " + HEAP_SHARE_PERCENT
+                                        + "% of its heap of " + (maxHeapBytes >> 20)
+                                        + " MiB, which is their limit; raise the heap, as with NETDB_JAVA_OPTS=-Xmx768m, or end a service"));
+    }
+
+    /** Counts {@code record}, which has no {@link #findHeapShortage shortage}, for an owned service until its publisher is closed. */
+    void reserveHeap(ServiceIdentity service, ServiceRecord record) {
+        releaseHeap(service.address().key());
+        long byteCount = estimateHeapBytes(record);
+        reservedBytesByKey.put(service.address().key(), byteCount);
+        reservedBytes += byteCount;
+    }
+
+    private void releaseHeap(RecordKey key) {
+        reservedBytes -= Objects.requireNonNullElse(reservedBytesByKey.remove(key), 0L);
+    }
+
+    private static long estimateHeapBytes(ServiceRecord record) {
+        int clientCount = record.authorizedClients() == null
+                ? 0
+                : record.authorizedClients().size();
+        return HEAP_BYTES_PER_SERVICE
+                + (long) HEAP_BYTES_PER_RECORD_BYTE * record.getSignedSize()
+                + (long) HEAP_BYTES_PER_OPTION * record.options().size()
+                + (long) HEAP_BYTES_PER_CLIENT * clientCount;
+    }
+
     /** Runs {@code retry} when the conflict {@code busy} may have ended. */
     Cancellable scheduleRetry(Failure.Busy busy, Runnable retry) {
         return scheduler.schedule(busy.retryAfter().toMillis(), retry);
@@ -116,6 +167,7 @@ final class PublisherTable {
         Publisher publisher = Objects.requireNonNull(ownedPublishers.remove(key));
         Cancellable idleTimer = scheduler.schedule(IDLE_TIMEOUT_MILLIS, () -> {
             idlePublishers.remove(key);
+            releaseHeap(key);
             publisher.close();
         });
         idlePublishers.put(key, new IdlePublisher(service.seed(), publisher, idleTimer));
@@ -130,6 +182,7 @@ final class PublisherTable {
             publisher.close();
         });
         closingPublishers.put(key, new IdlePublisher(service.seed(), publisher, idleTimer));
+        releaseHeap(key);
         publisher.stopHosting();
     }
 }

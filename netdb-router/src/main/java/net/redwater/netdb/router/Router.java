@@ -146,7 +146,10 @@ public final class Router implements AutoCloseable {
                 this::countServices,
                 operationMetrics);
         monitor = new Monitor(operationMetrics, () -> dispatcher.submitQuery(sampler::takeSnapshot));
-        publishers = new PublisherTable(node::createPublisher, environment.scheduler());
+        publishers = new PublisherTable(
+                node::createPublisher,
+                environment.scheduler(),
+                Runtime.getRuntime().maxMemory());
         durabilityGate = new DurabilityGate(environment.scheduler(), resources::flushServiceState);
         services = new ServiceRegistry(
                 dispatcher,

@@ -82,7 +82,7 @@ final class ServicePublisher {
         return reason != null && hostedRecord != null
                 ? Optional.of(new Failure.Unavailable(
                         "nothing was changed, because by this router's unverified clock " + reason.getDescription()))
-                : Optional.empty();
+                : publishers.findHeapShortage(service, record);
     }
 
     /** Returns {@link Publisher#getKnownGeneration}, or 0 if this publisher does not own the service. */
@@ -112,6 +112,7 @@ final class ServicePublisher {
     /** Publishes {@code record} without republishing it, and gives up ownership. */
     void publishOnce(ServiceRecord record, ReaderPolicy policy, Consumer<PublishResult> callback) {
         runAsOwner(acquireOwnership(record), callback, owned -> {
+            publishers.reserveHeap(service, record);
             owned.publishService(record, policy, new ResultListener(callback)::handleResult);
             releaseOwnership();
         });
@@ -162,6 +163,7 @@ final class ServicePublisher {
         runAsOwner(failure, callback, owned -> {
             ownershipRetry.cancel();
             hostedRecord = record;
+            publishers.reserveHeap(service, record);
             boolean hasWideningWaited = waitingWidening.isPresent();
             waitingWidening = OptionalLong.empty();
             owned.hostService(record, role, policy, inheritedWidening, hasWideningWaited, new ResultListener(callback));
@@ -175,6 +177,7 @@ final class ServicePublisher {
             return;
         }
         hostedRecord = record;
+        publishers.reserveHeap(service, record);
         Objects.requireNonNull(publisher).resumeService(record, role, new ResultListener(callback));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.AuthorizedAddress;
 import net.redwater.netdb.core.record.ClientKey;
@@ -45,8 +46,10 @@ class LocalRemovalAtServiceLimitTest {
     @ParameterizedTest(name = "that call is a publication that has ended: {0}")
     @ValueSource(booleans = {false, true})
     void waitingPublicationDoesNotReadmitAClientThatALaterCallRemoved(boolean isEndedPublication) {
-        PublisherTable table =
-                new PublisherTable(network.getRouter(HOST_INDEX).getNode()::createPublisher, hostScheduler);
+        PublisherTable table = new PublisherTable(
+                network.getRouter(HOST_INDEX).getNode()::createPublisher,
+                hostScheduler,
+                StoreLimits.DEFAULT_HEAP_BYTES);
         for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
             ServiceIdentity recentService = network.createService();
             table.acquirePublisher(recentService);

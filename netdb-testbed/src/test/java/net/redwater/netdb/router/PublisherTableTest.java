@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.RequestHandler;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
@@ -172,8 +174,43 @@ class PublisherTableTest {
         assertThat(table.countServices()).isEqualTo(PublisherTable.MAX_SERVICE_COUNT);
     }
 
+    @Test
+    void defaultHeapHoldsTheLimitOfSmallRecords() {
+        for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
+            ServiceIdentity service = network.createService();
+            assertThat(table.findHeapShortage(service, record)).isEmpty();
+            table.reserveHeap(service, record);
+        }
+    }
+
+    @Test
+    void recordThatTheHeapCannotHoldIsRejectedUntilAnotherServiceEnds() {
+        table = new PublisherTable(host.getNode()::createPublisher, hostScheduler, 100_000);
+        ServiceRecord largeRecord = new ServiceRecord(record.entryPoints(), Map.of("padding", "x".repeat(3700)));
+        ServicePublisher other = createPublisher(network.createService());
+        ServicePublisher publisher = createPublisher(master);
+        other.keepAlive(largeRecord, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+        publisher.keepAlive(record, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+
+        publisher.keepAlive(largeRecord, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, results::add);
+        network.advanceTime(10_000);
+
+        assertThat(results)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Failure.Rejected.class,
+                        rejected -> assertThat(rejected.message()).contains("-Xmx"));
+        assertThat(((OperationResult.Found) lookupService()).body()).isEqualTo(record);
+
+        other.close();
+        publisher.keepAlive(largeRecord, HostRole.PRIMARY, ReaderPolicy.KEEP_RESTRICTION, result -> {});
+        network.advanceTime(10_000);
+
+        assertThat(((OperationResult.Found) lookupService()).body()).isEqualTo(largeRecord);
+    }
+
     private PublisherTable createTable() {
-        return new PublisherTable(host.getNode()::createPublisher, hostScheduler);
+        return new PublisherTable(host.getNode()::createPublisher, hostScheduler, StoreLimits.DEFAULT_HEAP_BYTES);
     }
 
     private OperationResult lookupService() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 import java.util.HashMap;
 import java.util.Map;
 import net.redwater.netdb.core.client.ClientLimits;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.presence.FloodfillMode;
 import net.redwater.netdb.core.presence.Reachability;
@@ -62,7 +63,8 @@ final class SimulatedRegistry {
         Environment environment = customizer.environments.get(router.getIndex());
         Scheduler scheduler = environment.scheduler();
         ErasableStorage storage = database.openNamespace("registry", scheduler);
-        PublisherTable publishers = new PublisherTable(node::createPublisher, scheduler);
+        PublisherTable publishers =
+                new PublisherTable(node::createPublisher, scheduler, StoreLimits.DEFAULT_HEAP_BYTES);
         OperationMetrics metrics = new OperationMetrics();
         dispatcher = new CallDispatcher(Runnable::run, SimulatedServiceHost.CALLBACK_POOL, ClientLimits.DEFAULT);
         services = new ServiceRegistry(

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.directory.StoreQuery;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.HostRole;
@@ -290,7 +291,7 @@ final class SimulatedServiceHost implements NodeCustomizer {
             Scheduler scheduler = current.scheduler();
             ErasableStorage registryStorage = database.openNamespace("registry", scheduler);
             ErasableStorage coreStorage = database.openNamespace("core", scheduler);
-            publishers = new PublisherTable(node::createPublisher, scheduler);
+            publishers = new PublisherTable(node::createPublisher, scheduler, StoreLimits.DEFAULT_HEAP_BYTES);
             gate = new DurabilityGate(
                     scheduler,
                     callback -> registryStorage.flush(RegistrationStore.TABLE, durable -> {

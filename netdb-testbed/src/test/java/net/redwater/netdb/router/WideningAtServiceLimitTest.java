@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.floodfill.StoreLimits;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.AuthorizedAddress;
 import net.redwater.netdb.core.record.ClientKey;
@@ -68,7 +69,8 @@ class WideningAtServiceLimitTest {
 
     private ServicePublisher startWideningAtServiceLimit() {
         SimulatedRouter host = network.getRouter(HOST_INDEX);
-        PublisherTable table = new PublisherTable(host.getNode()::createPublisher, hostScheduler);
+        PublisherTable table =
+                new PublisherTable(host.getNode()::createPublisher, hostScheduler, StoreLimits.DEFAULT_HEAP_BYTES);
         for (int count = 0; count < PublisherTable.MAX_SERVICE_COUNT; count++) {
             ServiceIdentity recentService = network.createService();
             table.acquirePublisher(recentService);
