@@ -26,3 +26,19 @@ publishes its own record directly, and most floodfills have only IPv4.
 ## Measurements
 
 In the simulator, with 16 floodfills, a lookup that is called at the start took 4.6 to 4.8 s in three runs, because the first poll had to time out. Restarting the poll at the first token made it 2.5 s (one run).
+
+With 90 floodfills, 150 relays and 1% loss, 30% of the routers stated an IPv6 endpoint, and a fifth of those a dead one. Ten IPv4 and ten IPv6 clients each looked up every 2 s and published
+every 20 s, for 8 minutes; a quarter of the bridges crashed halfway. None of the 10,400 calls of seeds 11 and 12 failed.
+
+| Lookups, ms, seeds 11 and 12 | IPv4 | IPv6 only |
+|---|---|---|
+| At the start, median | 1,499; 1,411 | 2,824; 3,108 |
+| Afterwards, p99 | 729; 647 | 664; 731 |
+| After the crash, p99 | 705; 647 | 716; 697 |
+
+A real router that lost IPv4 while running failed one lookup, and succeeded after 11 s (one run).
+
+## A wrong assumption
+
+Keeping the IPv4 contact seemed to leave the diversity of first hops as it was. But the selection prefers a plain relay to a distinct prefix, which is harmless in a sample of 36,
+and not among its few dual-stack relays: `PrefixDiversityTest` found both first hops in one prefix. Without IPv4 the prefix now comes first.

@@ -136,6 +136,11 @@ public final class Presence implements RelaySource {
     }
 
     @Override
+    public boolean isBridged() {
+        return dualStack.isBridged();
+    }
+
+    @Override
     public boolean isReachable(Contact relay) {
         return dualStack.isReachable(relay);
     }

@@ -66,8 +66,12 @@ final class RelaySelector {
     @Nullable
     Contact selectFirstHop(List<Contact> currentHops, Set<Contact> suspectRelays) {
         List<Contact> candidates = filterRelays(source.getFirstHopCandidates(), relay -> !currentHops.contains(relay));
-        candidates = preferRelays(candidates, this::isPlainRelay);
-        candidates = preferRelays(candidates, relay -> isCompatible(relay, currentHops));
+        Predicate<Contact> isDiverse = relay -> isCompatible(relay, currentHops);
+        if (source.isBridged()) {
+            // One prefix may have all dual-stack relays of a sample.
+            candidates = preferRelays(candidates, isDiverse);
+        }
+        candidates = preferRelays(preferRelays(candidates, this::isPlainRelay), isDiverse);
         return drawRelay(avoidRelays(candidates, suspectRelays));
     }
 

@@ -18,6 +18,11 @@ public interface RelaySource {
         return getRelays();
     }
 
+    /** Returns whether this router lacks IPv4, so that only dual-stack routers can be its first hops. */
+    default boolean isBridged() {
+        return false;
+    }
+
     /** Returns whether this router has an IP version in common with {@code relay}. */
     default boolean isReachable(Contact relay) {
         return true;

@@ -683,7 +683,11 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         router: { $ref: "#/components/schemas/Router" }
         public_key: { type: string, description: "If FOUND, the owner's Ed25519 public key in hexadecimal." }
-        signing_key: { type: string, description: "If FOUND, the key that has signed this version: public_key, or a delegated one." }
+        signing_key:
+          {
+            type: string,
+            description: "If FOUND, the key that has signed this version: public_key, or a delegated one.",
+          }
         signed_record: { type: string, description: "If FOUND, the record in base64, for verifyRecord." }
         message: { type: string, description: Present unless FOUND or SAVED. }
         line: { type: integer, minimum: 1, description: "In a batch, the line of the request that this result is for." }
@@ -784,7 +788,8 @@ components:
             limit_bytes: { type: integer, format: int64 }
             used_bytes: { type: integer, format: int64, description: Sent and received in the current period. }
             resets_at: { type: string, format: date-time, description: When the next period begins. }
-            suspended_until: { type: [string, "null"], format: date-time, description: Set while the router serves no one. }
+            suspended_until:
+              { type: [string, "null"], format: date-time, description: Set while the router serves no one. }
         tunnels:
           type: object
           properties:
