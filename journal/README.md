@@ -406,6 +406,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 522: a deferred store misses the save of a later version](bug-522-deferred-store-misses-a-later-save.md)
 - [Bug 542: a replica misses a store, and readers need a second attempt](bug-542-missed-store.md)
 - [Bug 630: after a restart of the network, one silent floodfill multiplies the attempts (open)](bug-630-provisional-search.md)
+- [Bug 691: late lookups kept a captured key's seniors saturated (partly fixed)](bug-691-late-proxies.md)
 - [Bug 740: three hostile seeds chose a new router's table for good (partly fixed)](bug-740-minority-of-seeds.md)
 - [Bug 780: the replay filter drops a new store, and readers need a second attempt](bug-780-replay-false-positives.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](bug-I-21-publish-backlog.md)

@@ -48,7 +48,16 @@ Keys with fewer than 4 proxies, such as that of `peak.toml`, are unchanged, beca
 
 ## Dead witnesses
 
-**Open (bug 732).** Among 400 routers and 100 floodfills with seed 1, 80% of 900 lookups a second ask for one key, and its 4 closest seniors crash at 12 s of 27. The p99 is 8,520 ms, and 1 of 24,193 lookups
-fails inside promise 1. Each batch awaits the witnesses until its timeout and gives only the weakest read, which needs 4 tunnels. Further attempts are 4.4 s of the slowest 1%, and the wait at the origin 1.7 s.
+**Bug 732.** When the 4 closest seniors of a hot key crashed, each batch awaited them until its timeout and gave only the weakest read, which needs 4 tunnels. After such a batch a proxy now awaits
+the closest group's quorum and the seniors that did attest, and probes the others. It never settles for less, so its answers still share an honest member of the closest group with every confirmed save.
 
-A proxy could stop awaiting the witnesses, as it does for a failing closest group. That was not built: saturated witnesses are silent too, and each weak answer costs 4 attempts, so it needs the surge scenarios first.
+400 routers, 100 floodfills and 900 lookups a second with a Zipf exponent of 2.9; the crash is at 3 s of 18. One run per cell, switched off and on in one build.
+
+| Seed | p50 | p99 | p99 of the last second | Failed, all violations | Datagrams per lookup |
+|---|---|---|---|---|---|
+| 1 | 5,730 to 1,350 | 8,675 to 3,551 | 8,159 to 2,473 | 1 to 0 | 39 to 56 |
+| 2 | 5,767 to 1,429 | 9,019 to 3,252 | 9,109 to 2,703 | 3 to 0 | 46 to 64 |
+| 3 | 5,713 to 1,404 | 8,617 to 3,606 | 8,650 to 2,572 | 4 to 0 | 42 to 59 |
+
+The datagrams rise, probably because fewer calls wait at their origin and share an operation there. What remains is the 4 tunnels, and that wait. We had feared that saturated witnesses, which are silent too, would make this
+a new source of load; `surge-skewed.toml` and `hot-key-overload.toml` [did not change](bug-691-late-proxies.md#what-each-change-gains).

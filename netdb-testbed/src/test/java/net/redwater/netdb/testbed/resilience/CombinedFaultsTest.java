@@ -7,6 +7,7 @@ import net.redwater.netdb.testbed.report.Report;
 import net.redwater.netdb.testbed.scenario.ScenarioFile;
 import net.redwater.netdb.testbed.simulator.ScenarioSimulation;
 import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Combinations of faults in which random scenarios have failed calls, on the slowest links and with 2% loss. */
@@ -59,6 +60,20 @@ class CombinedFaultsTest {
                 .as(report::formatSummary)
                 .isZero();
         assertThat(failedPublishCount).as(report::formatSummary).isLessThanOrEqualTo(3);
+        assertThat(failedPublishCount).as(FAILED_PUBLISHES).isZero();
+    }
+
+    /** The services resume after their terms have ended, so each publish needs a claim before its store. */
+    @Test
+    @KnownIssue(bug = "521", failure = FAILED_PUBLISHES, maxRunCount = 24)
+    void tunnelsBreakAfterTheClaims() {
+        Report report = simulateScenario(12, 60, 95, """
+                { at = "0s", duration = "75s", kind = "retire", percent = 100 },
+                { at = "77s", duration = "15s", kind = "suspend", role = "relay", percent = 30 },
+                """);
+
+        long failedPublishCount = report.getResults().findings().getCount(FindingKind.PUBLISH_AVAILABILITY);
+        assertThat(report.getViolationCount()).as(report::formatSummary).isEqualTo(failedPublishCount);
         assertThat(failedPublishCount).as(FAILED_PUBLISHES).isZero();
     }
 
