@@ -56,7 +56,8 @@ class CrowdOverloadTest {
     @Test
     @KnownIssue(bug = "691", failure = "failed lookups after the capture", maxRunCount = 4)
     void sybilsBesideSilentSeniorsFailNoLookup() {
-        Report report = ScenarioSimulation.run(ScenarioFile.parse("capture", """
+        Report report =
+                ScenarioSimulation.run(ScenarioFile.parse("capture", """
                 seed = 2
                 warmup = "8s"
                 duration = "5s"
@@ -85,7 +86,9 @@ class CrowdOverloadTest {
                 link_timers = true
                 """)).report();
 
-        assertThat(report.toJson().requiredAt("/lookups/failed_count").asInt()).as("failed lookups after the capture").isZero();
+        assertThat(report.toJson().requiredAt("/lookups/failed_count").asInt())
+                .as("failed lookups after the capture")
+                .isZero();
     }
 
     private static Report getReport() {
