@@ -72,6 +72,6 @@ capacity now ends at a standing queue. The choice of late proxies tells a last r
 
 **The direct retries of the region's other keys.** A senior that usually gets 200 lookups a second gets about 1,000 while it is missing, because a weak read asks it through 4 tunnels (R6), and a failing lookup
 more often. A host without the reserve to receive those stays saturated for 5 to 10 s: seed 6 above. Fewer attempts without a read would remove at most a sixth of that load (calculated), and were not tried.
-`CrowdOverloadTest.sybilsBesideSilentSeniorsFailNoLookup` is expected to fail.
+`CapturedRegionTest.sybilsBesideSilentSeniorsFailNoLookup` is expected to fail.
 
 **Two attempts in turn for every cold key behind the Sybils,** which leaves the p99 near 1,200 ms on real machines. A client could see the cluster in its table and send both at once. That was not built, because it doubles the queries to the witnesses.
