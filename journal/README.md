@@ -394,7 +394,7 @@ One page per bug. The [README](../README.md#known-issues) lists those that are o
 - [Bug 460: a save between a restore and its proof is unavailable afterwards (open)](bug-460-save-before-a-late-proof.md)
 - [Bug 461: publishes fail while only half of the floodfills list many volunteers (open)](bug-461-listing-by-half.md)
 - [Bug 462: a listing without notice let both sides of a partition serve different tables](bug-462-listing-without-notice.md)
-- [Bug 470: a reader on a slow path gets a stale answer although a last relay reaches the holder (open)](bug-470-slow-reader-skips-the-holder.md)
+- [Bug 470: a reader on a slow path gets a stale answer although a last relay reaches the holder (partly fixed)](bug-470-slow-reader-skips-the-holder.md)
 - [Bug 463: replicas that return just after a delayed removal refuse readers that still list them (open)](bug-463-return-just-after-a-removal.md)
 - [Bug 480: after a lapse, a withdrawal hid a removal whose lookup took over 2.3 s](bug-480-slow-removal-after-lapse.md)
 - [Bug 481: just after a lapse, a slow withdrawal omitted the version that ties with a removal](bug-481-slow-withdrawal-omits-tie.md)

@@ -181,6 +181,11 @@ public final class AttemptScheduler {
         return hasSecondTunnelResponded() && attempts.haveAllTunnelsResponded();
     }
 
+    /** Returns whether an attempt has been sent whose response counts after that of the awaited one. */
+    boolean hasPipelinedAttempt() {
+        return attempts.hasPipelinedAttempt();
+    }
+
     int getAttemptCount() {
         return attempts.getCount();
     }

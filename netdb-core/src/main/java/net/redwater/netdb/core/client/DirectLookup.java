@@ -97,16 +97,12 @@ final class DirectLookup {
                 && (attempt.index() >= MAX_SINGLE_COPY_ATTEMPT_COUNT || hasClosestGroupAnswered(groups));
     }
 
-    boolean hasAskedAllReplicas() {
-        return getState() == State.ALL_MISSING;
-    }
-
     /** Returns whether so many of the seniors that were asked are silent that one more rules out their quorum. */
     boolean areSeniorsSilent(ReplicaGroups groups) {
         return responseCount > 0
                 && QuorumPolicy.getHonestQuorum(groups.senior())
                         .isMet(member -> tally.getReplies().findReply(member) == null
-                                && (hasAskedAllReplicas()
+                                && (getState() == State.ALL_MISSING
                                         || groups.getWitnesses().contains(member)
                                         || groups.closest().contains(member)));
     }

@@ -136,15 +136,15 @@ final class LookupOperation implements AttemptScheduler.Operation {
 
     @Override
     public boolean expectsAllTunnels() {
-        if (scheduler.getAttemptCount() < 2) {
+        if (scheduler.getAttemptCount() < 2 || rolledBack) {
             return false;
         }
         ReplicaGroups groups = getGroups();
-        return !rolledBack
-                && tally.lacksOnlySilentReplicas(groups)
-                && (state == State.ASKING_REPLICAS
-                        ? direct.areSeniorsSilent(groups) || (isReadWithheld && direct.hasAskedAllReplicas())
-                        : tally.getStrength(groups) == ReadTally.Strength.READ);
+        if (state != State.ASKING_REPLICAS) {
+            return tally.lacksOnlySilentReplicas(groups) && tally.getStrength(groups) == ReadTally.Strength.READ;
+        }
+        return (tally.lacksOnlySilentReplicas(groups) && direct.areSeniorsSilent(groups))
+                || (readGroups != null && !isSearchEnded && tally.isProvisional(groups));
     }
 
     /** Proxies may withhold attestations, so a lookup that has asked them keeps trying others. */
@@ -302,7 +302,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
     }
 
-    /** A further attempt takes a round trip, and as long again for a silent replica. It must leave half of the call to a publish that follows. */
+    /** A further attempt takes a round trip, and as long again for a silent replica. It must leave half of the call to a publish that follows. One that has been pipelined is due by now. */
     private boolean awaitsMissingReplicas(Attempt attempt, ReplicaGroups groups) {
         long responseMillis =
                 context.getMonotonicMillis() + 2 * attempt.tunnel().getRoundTripMillis();
@@ -310,7 +310,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 && tally.isProvisional(groups)
                 && (!scheduler.haveAllTunnelsResponded()
                         || context.tunnels().getTunnels().stream().anyMatch(this::prefersTunnel))
-                && responseMillis - startMillis <= AttemptScheduler.OPERATION_TIMEOUT_MILLIS / 2;
+                && (scheduler.hasPipelinedAttempt()
+                        || responseMillis - startMillis
+                                <= AttemptScheduler.OPERATION_TIMEOUT_MILLIS / (precedesStore ? 2 : 1));
     }
 
     private OperationResult describeFailure(ReplicaGroups groups) {

@@ -22,6 +22,7 @@ import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.FailureRate;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,8 +62,9 @@ class ProvisionalAnswerTest {
         assertFirstTunnelsSuffice(restored, restored.getReaders().subList(0, 3));
     }
 
+    /** 1 of 12 salts fails, as what remains of bug 470. Without pipelined attempts, 7 of 8 do. */
     @Test
-    @KnownIssue(bug = "470", failure = "lookup with one last relay that reaches the holder")
+    @FailureRate(runCount = 8, maxFailureCount = 4, failure = "lookup with one last relay that reaches the holder")
     void readerOnSlowLinksAsksTheLastHolderThroughEveryTunnel() {
         RestoredNetwork restored = restoreAllButOneFloodfill(startNetwork(400, 400));
 
