@@ -98,6 +98,8 @@ each decision; [docs](../docs) has the current ones.
 - [Agreeing on the floodfill table](membership-agreement.md)
 - [Membership within a fixed budget](bounded-membership.md)
 - [Who votes, and how long a loss blocks the table](electorate.md)
+- [Audits, and the eviction of floodfills that do not serve](audits.md)
+- [The size of the replica groups](group-sizes.md)
 - [Large tables and large losses (bug 541)](large-tables.md)
 - [Floodfills that lack some links](missing-links.md)
 - [20,000 routers join at once](mass-join.md)

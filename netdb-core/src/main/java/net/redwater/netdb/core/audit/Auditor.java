@@ -184,9 +184,8 @@ public final class Auditor {
         List<Contact> targets = List.copyOf(queries.keySet());
         controls.forEach(control -> queries.put(
                 control, AuditSteps.createRandomLookup(environment.random(), table, control.getPosition())));
-        if (sendRequest(suspects, queries, result -> handleAuditResult(suspects, auditSteps, controls, result))) {
-            targets.forEach(target -> suspects.recordAuditStart(target.getPosition()));
-        }
+        targets.forEach(target -> suspects.recordAuditStart(target.getPosition()));
+        sendRequest(suspects, queries, result -> handleAuditResult(suspects, auditSteps, controls, result));
     }
 
     /** A success always counts. A failure counts only if the tunnel and the network have served the controls. */
@@ -209,22 +208,19 @@ public final class Auditor {
         suspects.recordFailures(failures, result.lastRelayKey());
     }
 
-    /** Returns false if the budget has no room. The next tick follows the end of the request. */
-    private boolean sendRequest(
+    /** The next tick follows the end of the request. */
+    private void sendRequest(
             AuditSuspects suspects, Map<Contact, AuditQuery> queries, Consumer<AuditRequest.Result> resultListener) {
-        if (!suspects.tryAcquireQueries(queries.size())) {
-            scheduleTick();
-            return false;
-        }
-        queries.keySet().forEach(target -> queryCounter.increment());
-        new AuditRequest(poolFactory.get(), queries, result -> {
-                    if (result != null) {
-                        resultListener.accept(result);
-                    }
-                    scheduleTick();
-                })
-                .start(environment.scheduler());
-        return true;
+        suspects.acquireQueries(queries.size(), () -> {
+            queries.keySet().forEach(target -> queryCounter.increment());
+            new AuditRequest(poolFactory.get(), queries, result -> {
+                        if (result != null) {
+                            resultListener.accept(result);
+                        }
+                        scheduleTick();
+                    })
+                    .start(environment.scheduler());
+        });
     }
 
     private long getNowMillis() {

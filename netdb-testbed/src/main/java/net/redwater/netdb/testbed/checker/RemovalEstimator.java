@@ -31,7 +31,7 @@ final class RemovalEstimator {
     private static final long MAX_SILENCE_BEFORE_ADMISSION_MICROS = 120_000_000;
 
     /** The greatest age of a failed audit on which a floodfill prepares an eviction, and the longest count. */
-    private static final long MAX_EVICTION_LAG_MICROS = 240_000_000;
+    private static final long MAX_EVICTION_LAG_MICROS = 360_000_000;
 
     /** No floodfill admits an evicted key for this long. */
     private static final long BAN_MICROS = 3_600_000_000L;

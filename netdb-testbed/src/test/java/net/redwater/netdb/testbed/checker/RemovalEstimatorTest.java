@@ -181,6 +181,26 @@ class RemovalEstimatorTest {
         assertThat(paused.isListedAt(toMicros(700))).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"HOSTILE, 300, true", "HOSTILE, 150, false", "HOSTILE, 900, false", "IMPAIRED, 300, false"})
+    void onlyARecentlyHostileFloodfillIsExpectedToBeEvicted(
+            FaultInterval.Kind kind, int removalSecond, boolean expected) {
+        List<RouterTimeline> floodfills = new ArrayList<>();
+        addFloodfills(floodfills, 1, Period.at(0), new FaultInterval(kind, toMicros(100), toMicros(500), "fault"));
+        addFloodfills(floodfills, 19, Period.at(0));
+        RemovalLog log = new RemovalLog();
+        floodfills.forEach(floodfill -> log.addRemovals(floodfill.index(), toMicros(removalSecond), 0));
+
+        RouterTimeline faulty = floodfills
+                .get(0)
+                .withRemovals(new RemovalEstimator(floodfills, new AdmissionDelay(0, 0), log)
+                        .estimateRemovals(floodfills.get(0)));
+
+        assertThat(faulty.isListedAt(toMicros(removalSecond - 1))).isTrue();
+        assertThat(faulty.isListedAt(toMicros(removalSecond))).isNotEqualTo(expected);
+        assertThat(faulty.mayBeListedAt(toMicros(removalSecond + 30))).isNotEqualTo(expected);
+    }
+
     /** 20 newcomers and some of 16 founders are cut off from 200 s. */
     @ParameterizedTest
     @CsvSource({"7, true", "8, false"})

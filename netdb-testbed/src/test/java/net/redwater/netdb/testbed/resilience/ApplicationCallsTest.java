@@ -13,6 +13,7 @@ import net.redwater.netdb.core.record.ServiceAddress;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.runtime.Cancellable;
 import net.redwater.netdb.core.runtime.Counter;
+import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
 import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
@@ -53,9 +54,14 @@ class ApplicationCallsTest {
     void cancelledLookupIsNotRetried() {
         ServiceAddress address = network.createService().address();
         origin.lookup(address);
-        network.getRouters()
-                .subList(0, FLOODFILL_COUNT)
-                .forEach(floodfill -> floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP));
+        for (SimulatedRouter floodfill : network.getRouters().subList(0, FLOODFILL_COUNT)) {
+            floodfill.getMisbehavior().setFloodfillMode(MisbehaviorMode.DROP);
+            // A floodfill's counters cannot tell audits from retries.
+            floodfill
+                    .getNode()
+                    .decorateAuditPools(
+                            pool -> new DecoratedTunnelPool(pool, tunnel -> (request, callback) -> Cancellable.NONE));
+        }
         List<OperationResult> results = new ArrayList<>();
         Cancellable lookup = origin.getClient().lookup(address, results::add);
         network.advanceTime(100);

@@ -48,7 +48,7 @@ class CallDeadlineTest {
     void lookupThatAwaitsFurtherTunnelsRestartsWhenTheClockSteps() {
         SimulatedNetwork network = SimulatedNetwork.builder()
                 .floodfillCount(40)
-                .linkRttMillis(350, 400)
+                .linkRttMillis(400, 450)
                 .start();
         ServiceIdentity service = network.createService();
         ServiceRecord body = network.createRecord();

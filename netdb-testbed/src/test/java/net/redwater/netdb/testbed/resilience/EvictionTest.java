@@ -12,8 +12,10 @@ import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RecordKey;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.tunnel.Tunnel;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.history.DecoratedTunnelPool;
@@ -104,9 +106,10 @@ class EvictionTest {
         startNetwork(floodfillCount, relayCount);
         SimulatedRouter honest = frameFloodfill(relays.subList(0, hostileCount));
 
+        floodfills.forEach(router -> reportFalsely(router, List.of(honest)));
         assertListedThroughout(honest, 10 * MINUTE_MILLIS);
         assertThat(floodfills.stream()
-                        .mapToLong(router -> getCount(router, "audit_queries"))
+                        .mapToLong(router -> getCount(router, "audit_failures"))
                         .sum())
                 .isPositive();
     }
@@ -121,6 +124,25 @@ class EvictionTest {
         assertThat(honest.getNode().getMembership().isReady()).isTrue();
         assertThat(honest.getNode().getMembership().mayAnswer()).isFalse();
         assertThat(honest.getNode().getMembership().isRemovalUnsettled()).isTrue();
+    }
+
+    @Test
+    void falseReportsOfAllMembersFailNoAuditAndStoreFewRecords() {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        SimulatedRouter auditor = floodfills.get(0);
+        for (int index = 0; index < 3 * FLOODFILL_COUNT; index++) {
+            reportFalsely(auditor, List.of(floodfills.get(index % FLOODFILL_COUNT)));
+            network.advanceTime(3000);
+        }
+
+        assertThat(getCount(auditor, "audit_failures")).isZero();
+        assertThat(floodfills.stream()
+                        .flatMap(router -> router.getNode().getStoredRecords().values().stream())
+                        .filter(record -> record.getHeader().type() == RecordType.SERVICE)
+                        .map(SignedRecord::getKey)
+                        .distinct()
+                        .count())
+                .isBetween(8L, 9L);
     }
 
     @Test
@@ -151,6 +173,15 @@ class EvictionTest {
         hostileRelays.forEach(relay -> hostileRelayKeys.add(relay.getIdentity().key()));
         framedKey = floodfills.get(3).getIdentity().key();
         return floodfills.get(3);
+    }
+
+    private static void reportFalsely(SimulatedRouter receiver, List<SimulatedRouter> subjects) {
+        receiver.getNode()
+                .getMembership()
+                .getAuditSuspects()
+                .handleReports(subjects.stream()
+                        .map(subject -> subject.getContact().getPosition())
+                        .toList());
     }
 
     private Channel decorateTunnel(Tunnel tunnel) {

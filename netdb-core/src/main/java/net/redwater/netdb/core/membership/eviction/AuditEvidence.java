@@ -7,7 +7,7 @@ import net.redwater.netdb.core.record.RecordKey;
 /** One floodfill's series of failed audits of one member. Any success discards it. Times are running times. */
 final class AuditEvidence {
     /** A removal is prepared only within this time of a failure. */
-    private static final long MAX_DUE_AGE_MILLIS = 120_000;
+    private static final long MAX_DUE_AGE_MILLIS = 240_000;
 
     private enum State {
         COLLECTING,
@@ -64,11 +64,16 @@ final class AuditEvidence {
         return state != State.COLLECTING;
     }
 
+    /** Returns whether only time separates the member from being due. */
+    boolean isComplete() {
+        return state == State.NOTIFIED
+                && failureCount - convictionFailureCount >= EvictionRules.MIN_FAILURE_COUNT_AFTER_CONVICTION;
+    }
+
     /** Returns whether the member's leases have ended, and it still fails. */
     boolean isDue(long nowMillis) {
-        return state == State.NOTIFIED
+        return isComplete()
                 && EvictionRules.isNoticeComplete(nowMillis - noticeMillis, EvictionRules.NOTICE_MILLIS)
-                && failureCount - convictionFailureCount >= EvictionRules.MIN_FAILURE_COUNT_AFTER_CONVICTION
                 && nowMillis - lastFailureMillis <= MAX_DUE_AGE_MILLIS;
     }
 

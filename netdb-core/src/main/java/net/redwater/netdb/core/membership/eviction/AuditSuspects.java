@@ -24,11 +24,14 @@ public final class AuditSuspects {
     private static final int MAX_REPORT_COUNT_PER_GOSSIP = 8;
 
     /** All floodfills audit the same members first, so that their evidence is recent at the same time. */
-    private static final int MAX_ACTIVE_COUNT = 128;
+    private static final int MAX_ACTIVE_COUNT = 256;
 
     private static final long MIN_INTERVAL_MILLIS = 4000;
     private static final long EXCUSED_INTERVAL_MILLIS = 20_000;
     private static final long MAX_INTERVAL_MILLIS = 30_000;
+
+    /** Further audits of a member whose evidence is complete can only acquit it. */
+    private static final long COMPLETE_INTERVAL_MILLIS = 90_000;
 
     /** Bounds what all floodfills together send to one suspect to 100 audits a second (O4), up to 3,000 floodfills. */
     private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
@@ -89,9 +92,9 @@ public final class AuditSuspects {
                 && !context.admission().isOverloaded();
     }
 
-    /** Takes {@code queryCount} queries from the membership budget, unless other work needs them. */
-    public boolean tryAcquireQueries(int queryCount) {
-        return context.channel().tryAcquireIdleQueries(queryCount);
+    /** Runs {@code sender} once the membership budget covers {@code queryCount} queries. */
+    public void acquireQueries(int queryCount, Runnable sender) {
+        context.channel().acquireQueries(QueryClass.AUDIT, queryCount, sender);
     }
 
     /** Suspects the member at {@code position}, which has failed a survey. */
@@ -171,10 +174,10 @@ public final class AuditSuspects {
             long minMillis = suspect.evidence.isExcused() || suspect.evidence.isConvicted()
                     ? EXCUSED_INTERVAL_MILLIS
                     : MIN_INTERVAL_MILLIS;
-            suspect.nextAuditMillis = getNowMillis()
-                    + Math.min(
-                            MAX_INTERVAL_MILLIS,
-                            Math.max(minMillis, local.getTable().size() * INTERVAL_MILLIS_PER_MEMBER));
+            long intervalMillis = Math.min(
+                    MAX_INTERVAL_MILLIS, Math.max(minMillis, local.getTable().size() * INTERVAL_MILLIS_PER_MEMBER));
+            suspect.nextAuditMillis =
+                    getNowMillis() + (suspect.evidence.isComplete() ? COMPLETE_INTERVAL_MILLIS : intervalMillis);
         }
     }
 

@@ -1,26 +1,27 @@
 package net.redwater.netdb.core.membership.eviction;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.membership.probe.QuorumProbe;
 import net.redwater.netdb.core.membership.roster.Member;
 import net.redwater.netdb.core.membership.state.LocalRoster;
 import net.redwater.netdb.core.membership.state.MembershipContext;
 import net.redwater.netdb.core.membership.state.MembershipMessage;
 import net.redwater.netdb.core.membership.state.PreparedRemovals;
+import net.redwater.netdb.core.membership.state.QueryClass;
 import net.redwater.netdb.core.membership.state.RemovalSchedule;
+import net.redwater.netdb.core.routing.Contact;
 
 /**
  * Removes convicted members in the two phases of any removal (R15). It counts apart from the removals of silent members, because a
  * refused eviction shows no partition, and must not block those.
  */
 public final class EvictionAgreement {
-    /** So many counts of a member are bounded. Liars that withhold their confirmations then force a larger sample. */
-    private static final int BOUNDED_COUNT_LIMIT = 3;
+    /** Floodfills convict a member minutes apart. Counts that start too early would take the budget from the audits that they wait for. */
+    private static final int PRELIMINARY_SAMPLE_SIZE = 12;
 
     /** Counts whether over two thirds of the table confirm a removal. */
     public interface RemovalCounter {
@@ -34,9 +35,6 @@ public final class EvictionAgreement {
     private final AuditSuspects suspects;
     private final RemovalCounter counter;
     private final Consumer<List<Member>> removalListener;
-
-    /** Holds prepared members only. */
-    private final Map<Member, Integer> failedCountsByMember = new HashMap<>();
 
     private List<Member> preparedMembers = List.of();
     private boolean counting;
@@ -69,7 +67,6 @@ public final class EvictionAgreement {
                 ? Math.min(QuorumProbe.MAX_QUESTION_COUNT, Math.max(0, (tableSize - 1) / 3 - silentCount))
                 : 0;
         preparedMembers = suspects.getDueMembers().stream().limit(maxCount).toList();
-        failedCountsByMember.keySet().retainAll(Set.copyOf(preparedMembers));
         preparedRemovals.prepareRemovals(preparedMembers);
     }
 
@@ -81,25 +78,54 @@ public final class EvictionAgreement {
         if (counting || batch.isEmpty() || !RemovalSchedule.of(local.getTable()).isRoundStart(slotMillis)) {
             return;
         }
+        List<Contact> voters = context.electorate()
+                .getAllVoters(local.getTable())
+                .drawContacts(
+                        context.environment().random(),
+                        PRELIMINARY_SAMPLE_SIZE,
+                        voter -> voter.getPosition() != context.getOwnPosition()
+                                && !suspects.isUnreliable(voter.getPosition()));
+        if (voters.isEmpty()) {
+            return;
+        }
         counting = true;
+        context.sendToAll(
+                QueryClass.REMOVAL_COUNT,
+                voters,
+                createQuestions(batch).payload(),
+                voters.size(),
+                (response, sendMillis) -> startCount(selectLikelyMembers(batch, response)));
+    }
+
+    /** Returns the members of {@code batch} whose eviction two thirds of the replies confirm. */
+    private static List<Member> selectLikelyMembers(List<Member> batch, Response response) {
+        List<BitSet> replies = response.replies().stream()
+                .map(reply -> BitSet.valueOf(reply.payload()))
+                .toList();
+        return IntStream.range(0, batch.size())
+                .filter(index ->
+                        3 * replies.stream().filter(reply -> reply.get(index)).count() > 2L * replies.size())
+                .mapToObj(batch::get)
+                .toList();
+    }
+
+    private static QuorumProbe.Questions createQuestions(List<Member> batch) {
+        return QuorumProbe.Questions.create(
+                MembershipMessage.CHECK_EVICTION,
+                batch.stream().map(Member::getPosition).toList());
+    }
+
+    private void startCount(List<Member> batch) {
+        counting = !batch.isEmpty();
+        if (!counting) {
+            return;
+        }
         long endMillis = context.getMonotonicMillis()
                 + RemovalSchedule.getCountTimeoutMillis(local.getTable().size());
-        boolean bounded =
-                batch.stream().allMatch(member -> failedCountsByMember.getOrDefault(member, 0) < BOUNDED_COUNT_LIMIT);
+        // Members that do not serve confirm nothing either, so a bounded sample would succeed on only some floodfills.
         counter.countConfirmations(
-                QuorumProbe.Questions.create(
-                        MembershipMessage.CHECK_EVICTION,
-                        batch.stream().map(Member::getPosition).toList()),
-                bounded ? QuorumProbe.Effort.BOUNDED : QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF,
-                endMillis,
-                confirmed -> {
+                createQuestions(batch), QuorumProbe.Effort.BOUNDED_AFTER_A_PROOF, endMillis, confirmed -> {
                     counting = false;
-                    // An unbounded count can take the whole budget, so bounded ones follow it.
-                    if (bounded) {
-                        batch.forEach(member -> failedCountsByMember.merge(member, 1, Integer::sum));
-                    } else {
-                        failedCountsByMember.clear();
-                    }
                     if (context.getMonotonicMillis() < endMillis) {
                         removalListener.accept(confirmed.stream()
                                 .mapToObj(batch::get)

@@ -61,18 +61,15 @@ public final class QueryBudget implements Channel {
 
     private static final class Submission implements Cancellable {
         final ClassQueue queue;
-        final Request request;
-        final ResponseListener listener;
         final int queryCount;
+        final Supplier<Cancellable> sender;
         Cancellable exchange = Cancellable.NONE;
 
-        Submission(ClassQueue queue, Request request, ResponseListener listener) {
-            this.queue = queue;
-            this.request = request;
-            this.listener = listener;
-            queryCount = (int)
-                    request.targets().stream().filter(target -> !target.spare()).count();
+        Submission(ClassQueue queue, int queryCount, Supplier<Cancellable> sender) {
             assert queryCount > 0 : "the first queries of a request must be known, but all of its targets are spares";
+            this.queue = queue;
+            this.queryCount = queryCount;
+            this.sender = sender;
         }
 
         @Override
@@ -149,19 +146,32 @@ public final class QueryBudget implements Channel {
         if (queue.submissions.size() == MAX_QUEUE_LENGTH) {
             return environment.scheduler().schedule(0, () -> listener.handleResponse(Response.RELAY_BUSY, nowMillis));
         }
-        Submission submission = new Submission(queue, request, listener);
+        int firstQueryCount = (int)
+                request.targets().stream().filter(target -> !target.spare()).count();
+        return enqueue(new Submission(queue, firstQueryCount, () -> {
+            long sendMillis = getNowMillis();
+            return channel.send(
+                    request,
+                    queryCount -> tryAcquireExtraQueries(queue, queryCount),
+                    response -> listener.handleResponse(response, sendMillis));
+        }));
+    }
+
+    /** Schedules {@code sender} once the budget covers {@code queryCount} queries, which it sends through another channel. */
+    public void acquireQueries(QueryClass queryClass, int queryCount, Runnable sender) {
+        ClassQueue queue = queues.computeIfAbsent(queryClass, key -> new ClassQueue(key, environment));
+        enqueue(new Submission(queue, queryCount, () -> environment.scheduler().schedule(0, sender)));
+    }
+
+    private Cancellable enqueue(Submission submission) {
+        ClassQueue queue = submission.queue;
+        QueryClass queryClass = queue.queryClass;
         double headStart = queryClass == QueryClass.POLL ? (double) POLL_RESERVE_COUNT / queryClass.getWeight() : 0;
         queue.virtualTime = Math.max(queue.virtualTime, virtualTime - headStart);
         queue.submissions.add(submission);
         queue.queryCount += submission.queryCount;
         sendWaitingRequests();
         return submission;
-    }
-
-    /** Counts {@code queryCount} queries that another channel sends. Returns false if requests wait, or if they would leave under half of the burst. */
-    public boolean tryAcquireIdleQueries(int queryCount) {
-        return selectQueue(false) == null
-                && recentQueries.addWithinCapacity(queryCount, BURST_COUNT / 2.0, getRunningMillis());
     }
 
     public int countWaitingQueries(QueryClass queryClass) {
@@ -192,11 +202,7 @@ public final class QueryBudget implements Channel {
             for (int index = 0; index < submission.queryCount; index++) {
                 queue.sentQueries.increment();
             }
-            long sendMillis = getNowMillis();
-            submission.exchange = channel.send(
-                    submission.request,
-                    queryCount -> tryAcquireExtraQueries(submission.queue, queryCount),
-                    response -> submission.listener.handleResponse(response, sendMillis));
+            submission.exchange = submission.sender.get();
         }
         if (selectQueue(false) != null) {
             timer = environment

@@ -17,8 +17,8 @@ public enum QueryClass {
     /** The first probes of a suspect. */
     SUSPECT(4),
     CANDIDATE(2),
-    /** The probes that follow failed audits, and the notices of convictions. */
-    AUDIT(2),
+    /** Audits, the probes that follow failed ones, and the notices of convictions. */
+    AUDIT(4),
     /** Further probes of a silent member, which can only show its return. */
     RECHECK(1);
 

@@ -50,7 +50,7 @@ class AuditEvidenceTest {
         evidence.recordNotice(nowMillis);
         assertThat(evidence.isDue(nowMillis + EvictionRules.NOTICE_MILLIS - 1)).isFalse();
         assertThat(evidence.isDue(nowMillis + EvictionRules.NOTICE_MILLIS)).isTrue();
-        assertThat(evidence.isDue(nowMillis + 121_000)).isFalse();
+        assertThat(evidence.isDue(nowMillis + 241_000)).isFalse();
 
         addFailure(AuditFailure.OVERLOADED, 0);
         assertThat(evidence.isConvicted()).as("convicted after an excuse").isFalse();

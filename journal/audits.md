@@ -1,0 +1,75 @@
+# Audits, and the eviction of floodfills that do not serve
+
+Figures are from single simulator runs with the scenario's seed.
+
+## Problem
+
+A floodfill that answered probes and dropped everything else stayed listed. In `silent-5.toml`, 2,596 lookups failed after 300 s and 27 services lapsed.
+
+## What to ask
+
+Only the last row was built.
+
+| Option | Why not |
+|---|---|
+| Use the results of real lookups | A replica could then steer its reader's direct traffic (R12). |
+| Look up floodfills' router records, whose keys all know | A replica sees the record's type, and could serve only those. |
+| Look up random keys only | It misses a floodfill that forgets, or that answers only for absent keys. |
+| Every floodfill publishes test services | One a minute would add a sixth to Redwater's publishes (calculated). |
+| Neighbors decide, by the records that they hold | Sybils can be most of a member's neighbors, and anyone can withhold a record from one replica. |
+| **Neighbors' records raise the suspicion. Each floodfill then tests with a random key, and only if that passes with a record of its own.** | A healthy network stores nothing for audits, and neither does one whose suspects drop everything. |
+
+## An evicted member may be honest, and running
+
+Successors catch up at once after a removal, because a removed floodfill acknowledges nothing (R8). The replication model assumes that. A silent member stops because it is cut off, and an evicted one is not.
+So a conviction withdraws the floodfill's vouch, which the member needs after a notice, and the preparation waits one lease. `EvictionModelTest` searches convictions, acquittals, restarts, false notices and delayed counts
+among 4 and 7 members, and has a counterexample for each of its 5 rules. It has no liars, and takes a notice as delivered: in the code a member would have to miss all notices of a third of the table, while it answers their probes.
+Voters that vouch and also confirm can let it serve until its next poll, as in any removal.
+
+## False evictions
+
+Each hostile last relay is assumed to fail the honest member's audit, and each liar to confirm. An honest voter confirms after 10 failures in a row, or 6 among over 100 voters. The probability per count (calculated):
+
+| Voters; liars | 20% hostile relays | 50% | 80% | 90% |
+|---|---|---|---|---|
+| 17; none | 10⁻⁸¹ | 10⁻³³ | 3·10⁻⁹ | 0.001 |
+| 17; 8 | 10⁻²⁶ | 6·10⁻¹¹ | 0.007 | 0.3 |
+| 101; 5 | 10⁻²³⁹ | 10⁻⁸⁹ | 3·10⁻¹⁶ | 0.006 |
+| 101; 49 | 10⁻⁶⁶ | 10⁻²¹ | 0.05 | 1 |
+
+The last relays must differ, so a few hostile ones convict no one however few relays there are. Tables of up to 16 send no audit.
+
+An overloaded floodfill cannot be told from one that always says `BUSY`, except by its successes. Two thirds see 32 failures in a row only if it serves under 1.3% of the audits.
+
+## Results
+
+| Scenario | Before | Evicted | Now |
+|---|---|---|---|
+| `silent-5.toml` | 2,596 lookups fail after 300 s; 27 lapses | 125 to 165 s | No lapse. The last lookup fails at 350 s, **which misses the target of 300 s**. |
+| A fifth of 320 floodfills drop requests | Not run | 99% within 270 s | No failed call among 100 services |
+
+Eviction alone left 13 lapses and as many failed lookups in `silent-5.toml`, because the successors found no read to catch up from. The host's repair of its key ends that, 130 to 190 s after the eviction.
+
+| Honest floodfills under stress | Failed audits | Evictions |
+|---|---|---|
+| `surge.toml`, whose 160 s are too short for an eviction | 0 | 0 |
+| 30 floodfills, all overloaded for 1,000 s, so that 64% of the lookups fail | 0 | 0 |
+| The same with a tenth of the hosts 40 times slower, and only those overloaded | 5 | 0 |
+
+An idle network of 100 floodfills and 40 relays sends 5.66 instead of 5.43 datagrams a second per router, and does 1.26 instead of 1.08 key agreements. Routers that are no floodfills only relay.
+
+## What failed, and wrong guesses
+
+- **The first audits used a service's pool,** and ended its demand at once to avoid a second tunnel. The tunnel then closed before a response that awaited a silent target, so only floodfills that replied were evicted.
+- **An evicted member returned with its age** on some floodfills, which had admitted its announcement just before they removed it. A candidate is now checked again when it is listed.
+- **Counts began as soon as one's own eviction was prepared.** Floodfills convict minutes apart, so nearly all counts failed: 570 queries per floodfill for 10 evictions. A sample of 12 now precedes a count.
+- **Audits used only an idle budget, and counts were bounded.** Among 1,000 floodfills, with a fifth dropping requests, about 17 of 200 were gone after 570 s, and a quarter of the removals were undone by polls. Audits now have
+  a share of the budget, counts continue to a proof, and evidence lasts 4 minutes instead of 2. These were not measured one by one.
+- **Reusing `CHECK_REMOVAL`** would let preparations for silence count, which do not wait for a lease, and a refused eviction would block removals like a partition.
+
+## What remains
+
+- A floodfill sees in the gossip that it is suspected, and can serve until the audits have passed. Last relays can warn it too, since an audit's targets are not one key's replicas.
+- The audit of a reported member stores a record, but a survey does not. So a floodfill that refuses stores, and gets its records by reconciliation, is never suspected.
+- Floodfills that remove a member first list it again if two polls precede the others' removal.
+- No eviction has run on real processes. On real machines, `redwater-limits.toml` sent 127,813 audit queries, of which 341 failed, and evicted no honest or evasive floodfill.
