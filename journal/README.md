@@ -131,6 +131,7 @@ each decision; [docs](../docs) has the current ones.
 
 - [Timers and sockets](event-loop.md)
 - [Local storage](local-storage.md)
+- [How much a floodfill holds](store-capacity.md)
 - [Configuration files](configuration-files.md)
 - [The HTTP API and the devnet](http-api-and-devnet.md)
 - [What an operator can see of the network](network-visibility.md)

@@ -17,6 +17,26 @@ Writes of 700 bytes to 10,000 random keys, in single 2 s runs on a heavily loade
 A scenario host puts all its routers in one file, a namespace each, so that they share commits and one thread. A deployed
 router has two files, so that its records can be deleted without losing its version memory.
 
+## Bytes written per store
+
+At 7 stores a second a floodfill wrote 19 KB per record of 1 KB: 11 GB a day in system calls, and 20 to 24 GB by the kernel's `write_bytes`. A store was its own commit, followed by one or two for the
+write counter and two on its observers, and each commit appends whole pages of 4 KiB.
+
+[Batches](publish-cost.md#write-counters-in-batches) now share one commit with their counter; the writer waits 1 ms after a record for the rest. The counter and the peers' tokens are no longer written
+again by their timers. With those changes, four floodfills with different page sizes took the same 464 publishes, of which nearly half were first ones with a claim:
+
+| Page, bytes | System calls, KB per publish | `write_bytes` |
+|---|---|---|
+| 4,096 | 18.9 | 26.5 |
+| 2,048 | 12.2 | 20.0 |
+| 1,024 | 8.6 | 16.8 |
+| **512** | 5.4 | 14.3 |
+
+A router converts its files at the start. SQLite counts its checkpoint interval in pages, so we raised that to the former 4 MB.
+
+One run of 4,200 renewals of about 900 bytes, at random times over 10 minutes, on 4 floodfills: **2.4 GB a day in system calls, and 7.5 GB by `write_bytes`.** A run of 70 s showed 1.5 and 5.8, because it had no checkpoint.
+The kernel's figure misses the target of 4 GB. Each fsync dirties a page of 4 KiB, and a store still has 1.7 of them (calculated), of which two thirds are observers' tokens. Only longer batches or fewer observers remove those.
+
 ## Failing disks
 
 With the file size capped by `ulimit -f`, commits failed, each write's callback was told so, and smaller commits kept

@@ -40,3 +40,30 @@ repetitions back off exponentially; `PublishCostTest` bounds them at 5 attempts 
 | Chosen | 56 | |
 | The last relay uploads to all replicas at once | 52 | It sends 10 KB a publish, and thin relays are the first to fill. |
 | The flood is one unacknowledged datagram, encrypted under the stamp | 44, and 24 fewer key agreements | A new datagram type, and a buffer for floods that overtake the publisher's query. |
+
+## Write counters in batches
+
+[Announcing the write counter](bug-22-restores-and-lost-copies.md) costs each of 13.5 replicas two queries and two replies: 59 of the 120 datagrams of a renewal. Announcements were spaced by 2% of the
+bandwidth, which is 6 ms by default, so none was ever shared. Now they are 250 ms apart after a burst of 4, and a batch's records wait for its commit. The rule itself is unchanged.
+
+Simulated with 100 floodfills and 104 renewals a second, which is the rate per floodfill of a million services. One run each:
+
+| | Before | Batches of 250 ms |
+|---|---|---|
+| Announcement queries per publish | 29.3 | 9.0 |
+| Datagrams per publish, with the idle traffic | 136 | 92 |
+| The same without it | 120 | 75 |
+| Tunnel builds per publish, which rise with late responses | 1.03 | 1.19 |
+| Latency p50; p99, ms | 930; 1,612 | 1,067; 1,635 |
+
+**The target of 55 is missed, and at Redwater's 2 stores a second per floodfill batches gain almost nothing.** Without any announcement a renewal still takes about 60: 27 for the queries and replies, 12 for its tunnel, and the rest for cells and uploads.
+
+A last relay now waits 250 ms longer before it repeats a store's query. With that wait for every repetition, the second repair of [bug 542](bug-542-missed-store.md) no longer fitted into the fan-out, and its test failed. Only the first waits longer.
+
+| Not built | Datagrams per renewal at a low rate, calculated | Why not |
+|---|---|---|
+| One observer, or no replies | 88 | One lost observer, or two, would leave a rollback unproven. |
+| Announcing once a second, after the acknowledgment | 90 | Disks that lose their last second together, as after a false fsync, would go unnoticed. |
+| Only 5 of the closest announce | 82 | A stale read needs only the loss of one proof then. |
+| Replicas announce to each other, in query and reply | 74 | They are the ones that are restored together. |
+| Replies carry the tokens. The last relay hands all to two observers of the key, which confirm them to the publisher. | 64 | It seems as strong, and is the next step. It changes the fan-out, the publisher's tally, and whom a restarted floodfill must ask. |

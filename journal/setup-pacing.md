@@ -27,3 +27,14 @@ failure.
 The quarter-size scenario (1,000 routers, 1,600 lookups/s) at commit d79e040 had no violation and no failed lookup, with
 a p99 of 897 ms over a floor of 675 ms. It cost 4.7 ms of CPU per lookup on 16 event loops, against 3.0 ms on 8 loops at
 an earlier commit. Waking idle loops is the suspected cause; that was not isolated.
+
+## First publishes on slow hosts
+
+On [500 one-core machines](where-the-time-goes.md), about 42,000 first publishes failed. A first publish had become a claim and a store, each with its announcements, and a setup of fixed length never slowed down.
+We reproduced the overload with 6,000 services on 40 modelled cores: 300 us per datagram, three times that when cold. One run each, not repeated on real machines:
+
+| | Failed publishes | All saved after |
+|---|---|---|
+| Before | 6,557 | 90 s |
+| [Write counters in batches](publish-cost.md#write-counters-in-batches) | 1,819 | 85 s |
+| **And a host whose timers are late postpones first publishes, until 20 s before the setup ends** | 168 | 80 s |

@@ -23,13 +23,13 @@ public record StoreLimits(int maxRecordCount, long maxBytes) {
     private static final int MIN_BYTES_PER_KEY = 2048;
 
     /** The rest of {@link #maxBytes} is kept for the renewals of held keys. */
-    private static final double NEW_KEY_FRACTION = 0.9;
+    private static final double NEW_KEY_FRACTION = 0.965;
 
     private static final long BASE_HEAP_BYTES = 16L << 20;
-    private static final double HEAP_FRACTION = 0.75;
+    private static final double HEAP_FRACTION = 0.7;
 
-    /** Leaves the largest retirements a quarter of {@link #maxBytes}, in addition to it. */
-    private static final int BYTES_PER_RETIREMENT = 18_000;
+    /** Leaves the largest retirements about 30% of {@link #maxBytes}, in addition to it. */
+    private static final int BYTES_PER_RETIREMENT = 17_000;
 
     /** Returns the limits of a router whose process may use {@code heapBytes}. */
     public static StoreLimits ofHeap(int maxRecordCount, long heapBytes) {

@@ -31,12 +31,12 @@ class StoreLimitsTest {
     void largeRecordsRaiseThePriceOfNewKeys() {
         restartFloodfills(MAX_BYTES);
         List<DirectoryReply> replies = new ArrayList<>();
-        for (int index = 0; index < 11; index++) {
+        for (int index = 0; index < 12; index++) {
             replies.add(storeRecord(signRecord(index, LARGE_RECORD_BYTES)));
         }
 
-        assertThat(replies.subList(0, 10)).hasOnlyElementsOfType(DirectoryReply.Stored.class);
-        assertHasSpacePrice(replies.get(10));
+        assertThat(replies.subList(0, 11)).hasOnlyElementsOfType(DirectoryReply.Stored.class);
+        assertHasSpacePrice(replies.get(11));
     }
 
     @Test
@@ -52,7 +52,7 @@ class StoreLimitsTest {
 
     @Test
     void publisherPaysForALargerRecord() {
-        putLargeRows(floodfills, 10);
+        putLargeRows(floodfills, 11);
         restartFloodfills(MAX_BYTES);
         assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
         ServiceRecord body =
@@ -90,10 +90,10 @@ class StoreLimitsTest {
         floodfills.get(1).restart();
         fixture.advanceTime(100_000);
 
-        // 75% of the 90,000 bytes for new keys are in use after the 14th.
+        // 75% of the 96,500 bytes for new keys are in use after the 15th.
         assertThat(floodfill.server.getRecords().values())
                 .filteredOn(record -> record.getBytes().length == LARGE_RECORD_BYTES)
-                .hasSize(14);
+                .hasSize(15);
     }
 
     @Test
