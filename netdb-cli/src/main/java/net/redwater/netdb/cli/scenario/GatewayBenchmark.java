@@ -51,7 +51,7 @@ record GatewayBenchmark(
     static final int REPEATED_KEY_COUNT = 20_000;
 
     /** What the manual tells the operator of a gateway. */
-    private static final List<String> JAVA_OPTIONS = List.of("-Xms2g", "-Xmx2g", "-Xmn128m");
+    private static final List<String> JAVA_OPTIONS = List.of("-Xms2g", "-Xmx2g", "-Xmn768m", "-XX:+UseParallelGC");
 
     /** The most that the HTTP API accepts with these options and 16 first hops, less a few for other requests. */
     private static final int MAX_CONNECTION_COUNT = 7000;

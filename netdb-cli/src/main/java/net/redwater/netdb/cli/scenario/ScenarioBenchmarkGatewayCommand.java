@@ -122,13 +122,15 @@ final class ScenarioBenchmarkGatewayCommand implements Callable<Integer> {
     }
 
     private Process startNetwork(ShutdownScope scope, GatewayNetwork.Settings settings) throws IOException {
+        long heapMebibytes = 3072 + (long) settings.serviceCount() * (1024 + paddingBytes) / (1 << 20);
         List<String> command = new ArrayList<>(networkCpus == null ? List.of() : List.of("taskset", "-c", networkCpus));
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseParallelGC",
-                "-Xmn256m",
-                "-Xms1g",
-                "-Xmx" + (1024 + (long) settings.serviceCount() * (1024 + paddingBytes) / (1 << 20)) + "m",
+                "-Xmn1g",
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:+UseTransparentHugePages",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-cp",
