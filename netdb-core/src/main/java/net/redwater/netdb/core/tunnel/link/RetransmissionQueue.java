@@ -84,10 +84,11 @@ final class RetransmissionQueue {
      * trip, and the peer has sent a {@code LINK_ACK}, which is {@code explicit}.
      */
     void handleAcknowledgment(Acknowledgment acknowledgment, boolean explicit) {
+        long nowMillis = table.getNowMillis();
         boolean laterCellArrived = false;
         for (Iterator<Entry> iterator = entries.descendingIterator(); iterator.hasNext(); ) {
             Entry entry = iterator.next();
-            long ageMillis = table.getNowMillis() - entry.sentMillis;
+            long ageMillis = nowMillis - entry.sentMillis;
             if (entry.sequence == acknowledgment.sequence() && entry.acknowledgmentRequested) {
                 addSample(ageMillis, entry.retransmitted);
             }
