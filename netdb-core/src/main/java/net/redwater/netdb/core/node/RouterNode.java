@@ -187,7 +187,7 @@ public final class RouterNode {
                         options.reachability(),
                         options.floodfillMode(),
                         options.bandwidthBytesPerSecond(),
-                        connection.ipv6Endpoint()),
+                        connection.ipv6Endpoint(), options.firstHopCount()),
                 membership,
                 directChannel,
                 loadControl,

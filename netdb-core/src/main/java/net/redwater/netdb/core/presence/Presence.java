@@ -91,7 +91,7 @@ public final class Presence implements RelaySource {
                 loadControl.getRedundancyBudget());
         policy = new FloodfillPolicy(
                 settings.floodfillMode(), settings.bandwidthBytesPerSecond(), parameters.maxClockSkewMillis());
-        sampler = new RelaySampler(context, dualStack.getDirectory()::recordSample);
+        sampler = new RelaySampler(context, settings.firstHopCount(), dualStack.getDirectory()::recordSample);
         monitor = new ReachabilityMonitor(
                 context, recentDestinations, dualStack::isBridged, this::isDialBackUseful, this::updateRole);
         if (settings.reachability() == Reachability.PUBLIC) {

@@ -16,7 +16,8 @@ public record PresenceSettings(
         Reachability reachability,
         FloodfillMode floodfillMode,
         long bandwidthBytesPerSecond,
-        @Nullable Endpoint ipv6Endpoint) {
+        @Nullable Endpoint ipv6Endpoint,
+ int firstHopCount) {
     /** Returns whether the external address must be learned from floodfills. */
     boolean requiresAddressDiscovery() {
         return reachability == Reachability.UNKNOWN || (reachability == Reachability.PUBLIC && endpoint.isWildcard());

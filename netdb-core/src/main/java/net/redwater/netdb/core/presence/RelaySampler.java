@@ -29,6 +29,9 @@ final class RelaySampler implements RelaySource {
     static final int SAMPLE_SIZE = 36;
     static final int SOURCE_COUNT = 12;
 
+    /** A gateway's tunnels must share no relay, or they share its bandwidth. Twice their length allows for duplicates and floodfills. */
+    private static final int RELAYS_PER_FIRST_HOP = 2 * TunnelLimits.RELAY_COUNT;
+
     private static final int SPARE_SOURCE_COUNT = 4;
 
     /** A smaller sample is completed with floodfills from the table, all of which relay. */
@@ -48,6 +51,7 @@ final class RelaySampler implements RelaySource {
     private static final long URGENT_PERIOD_MILLIS = 30_000;
 
     private final PresenceContext context;
+    private final int sampleSize;
     private final Consumer<List<RelayRecord>> sampleListener;
     private final RecordValidator validator;
     private final Backoff retryBackoff;
@@ -56,7 +60,8 @@ final class RelaySampler implements RelaySource {
     private long startMillis;
 
     /** {@code sampleListener} gets the authentic records of each sample. */
-    RelaySampler(PresenceContext context, Consumer<List<RelayRecord>> sampleListener) {
+    RelaySampler(PresenceContext context, int firstHopCount, Consumer<List<RelayRecord>> sampleListener) {
+ sampleSize = Math.max(SAMPLE_SIZE, RELAYS_PER_FIRST_HOP * firstHopCount);
         this.sampleListener = sampleListener;
         this.context = context;
         retryBackoff = new Backoff(context.environment().random(), MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
@@ -89,7 +94,7 @@ final class RelaySampler implements RelaySource {
         }
         // A small table also keeps a quarter of its floodfills as spares.
         int sourceCount = sources.size() - sources.size() * SPARE_SOURCE_COUNT / (SOURCE_COUNT + SPARE_SOURCE_COUNT);
-        int recordsPerSource = Math.min(RelaySamples.MAX_RECORD_COUNT, SAMPLE_SIZE / sourceCount);
+        int recordsPerSource = Math.min(RelaySamples.MAX_RECORD_COUNT, sampleSize / sourceCount);
         byte[] payload = RelaySamples.encodeQuery(recordsPerSource);
         List<Request.Target> targets = IntStream.range(0, sources.size())
                 .mapToObj(index -> new Request.Target(sources.get(index), payload, index >= sourceCount))

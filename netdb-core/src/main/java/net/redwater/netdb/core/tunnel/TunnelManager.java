@@ -20,7 +20,7 @@ public final class TunnelManager {
     /** The default. One tunnel cannot ask its own first hop (R11), so there must be another. */
     public static final int MIN_FIRST_HOP_COUNT = 2;
 
-    /** Half of a usual sample of relays. */
+    /** With default bandwidths, more would carry more lookups than the event loop can make. */
     public static final int MAX_FIRST_HOP_COUNT = 16;
 
     private final OriginContext context;

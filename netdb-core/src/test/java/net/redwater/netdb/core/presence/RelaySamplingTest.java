@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.presence;
 
+import net.redwater.netdb.core.tunnel.TunnelManager;
 import static net.redwater.netdb.core.presence.PresenceContexts.createContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,7 +119,7 @@ class RelaySamplingTest {
         network.floodfills
                 .subList(1, 7)
                 .forEach(source -> source.exchange().registerHandler(RequestType.RELAY_SAMPLE, request -> {}));
-        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)), records -> {});
+        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
 
         sampler.start();
         network.scheduler.advanceTime(1000);
@@ -276,7 +277,7 @@ class RelaySamplingTest {
     }
 
     private RelaySampler startSampler() {
-        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()), records -> {});
+        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
         sampler.start();
         return sampler;
     }

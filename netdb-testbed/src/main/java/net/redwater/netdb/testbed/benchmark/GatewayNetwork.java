@@ -45,7 +45,7 @@ public final class GatewayNetwork {
     public static final int UNLIMITED_KBYTES_PER_SECOND = 1_000_000;
 
     private static final int FLOODFILL_COUNT = 24;
-    private static final int RELAY_COUNT = 48;
+    private static final int RELAY_COUNT = 160;
     private static final long POLL_INTERVAL_MILLIS = 200;
 
     public record Settings(
