@@ -220,7 +220,8 @@ public final class Router implements AutoCloseable {
         directory.createMissingSecrets();
         RouterIdentity identity = directory.loadIdentity();
         String apiToken = directory.readApiToken();
-        RouterResources resources = new RouterResources(directory, config.resolveUdpListen(network));
+        RouterResources resources =
+                new RouterResources(directory, config.resolveUdpListen(network), config.firstHopCount());
         CallDispatcher dispatcher = new CallDispatcher(resources.getScheduler(), config.getClientLimits());
         try {
             return CompletableFuture.supplyAsync(

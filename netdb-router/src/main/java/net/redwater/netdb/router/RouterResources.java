@@ -35,6 +35,10 @@ final class RouterResources implements AutoCloseable {
     private static final Logger LOG = AsyncLogger.getLogger(RouterResources.class);
     private static final String RECORD_FILE = "records.db";
     private static final int MAX_QUEUED_WRITE_BYTES = 8 << 20;
+
+    /** Holds the responses of one first hop during a pause of 200 ms. Each that is lost costs a whole further lookup. */
+    private static final int BUFFER_BYTES_PER_FIRST_HOP = 256 << 10;
+
     private static final long CORE_NAMESPACE = 0;
     private static final long REGISTRY_NAMESPACE = 1;
     private static final long PROBE_NAMESPACE = 2;
@@ -58,7 +62,7 @@ final class RouterResources implements AutoCloseable {
     private final MirroredRow optionsMirror;
     private final RestoreDetector restoreDetector;
 
-    RouterResources(DataDirectory directory, Endpoint udpListen) throws IOException {
+    RouterResources(DataDirectory directory, Endpoint udpListen, int firstHopCount) throws IOException {
         this.directory = directory;
         try {
             addResource(directory.acquireLock());
@@ -86,7 +90,7 @@ final class RouterResources implements AutoCloseable {
                     scheduler,
                     "router-options",
                     stateFile.resolveSibling("options.changes"));
-            socket = addResource(loop.bind(udpListen));
+            socket = addResource(loop.bind(udpListen, firstHopCount * BUFFER_BYTES_PER_FIRST_HOP));
             firstStart = directory.hasFirstStartMarker();
         } catch (IOException | RuntimeException exception) {
             close();

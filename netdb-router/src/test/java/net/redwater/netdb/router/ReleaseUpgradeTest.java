@@ -165,7 +165,7 @@ class ReleaseUpgradeTest {
         NetworkDefinition network = directory.readNetwork();
         RouterIdentity identity = directory.loadIdentity();
         Endpoint endpoint = config.resolveUdpListen(network);
-        RouterResources resources = new RouterResources(directory, EndpointText.parse("127.0.0.1:0"));
+        RouterResources resources = new RouterResources(directory, EndpointText.parse("127.0.0.1:0"), 2);
         OPEN_RESOURCES.add(resources);
         return CompletableFuture.supplyAsync(
                         () -> {

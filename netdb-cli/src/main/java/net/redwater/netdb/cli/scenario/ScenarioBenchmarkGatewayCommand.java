@@ -126,8 +126,9 @@ final class ScenarioBenchmarkGatewayCommand implements Callable<Integer> {
         List<String> command = new ArrayList<>(networkCpus == null ? List.of() : List.of("taskset", "-c", networkCpus));
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseParallelGC",
-                "-Xmn1g",
+                // A pause would stop all relays at once, as no real network does.
+                "-XX:+UseShenandoahGC",
+                "-XX:+AlwaysPreTouch",
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+UseTransparentHugePages",

@@ -249,9 +249,12 @@ public final class AttemptScheduler {
                 || (nowMillis >= attempts.getLossMillis() && attempts.isLatestReplaced());
     }
 
-    /** Its retry awaits no timeout. That adds at most one attempt to a lookup, and none under congestion, which withdraws tunnels too. */
+    /** Its retry awaits no timeout. That adds at most one attempt to a lookup, and none under congestion, which withdraws tunnels too. The retries of a busy tunnel would be a burst that stalls the others. */
     private boolean isFirstDirectLookup() {
-        return isDirectLookup() && attempts.getCount() == 1 && !context.lane().isCongested();
+        return isDirectLookup()
+                && attempts.getCount() == 1
+                && !context.lane().isCongested()
+                && !attempts.isLatestTunnelBusy();
     }
 
     private boolean isDirectLookup() {

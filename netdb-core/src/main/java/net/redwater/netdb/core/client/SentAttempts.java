@@ -27,6 +27,9 @@ final class SentAttempts {
     /** Beyond this many requests in flight on one tunnel, the next takes another, so that a burst has the bandwidth of all. */
     private static final int REQUESTS_PER_TUNNEL = 8;
 
+    /** Only a gateway or a burst has more requests in flight on one tunnel. See journal/gateway.md. */
+    private static final int BUSY_TUNNEL_REQUEST_COUNT = 128;
+
     private static final class SentAttempt {
         final Attempt attempt;
         Cancellable request = Cancellable.NONE;
@@ -188,6 +191,10 @@ final class SentAttempts {
     /** The pool withdraws a broken tunnel long before a response is overdue. */
     boolean isLatestWithdrawn() {
         return !pool.getTunnels().contains(getLatest().attempt.tunnel());
+    }
+
+    boolean isLatestTunnelBusy() {
+        return getLatest().attempt.tunnel().getPendingRequestCount() > BUSY_TUNNEL_REQUEST_COUNT;
     }
 
     boolean isLatestWorking() {

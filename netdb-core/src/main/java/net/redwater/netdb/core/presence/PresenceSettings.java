@@ -17,7 +17,7 @@ public record PresenceSettings(
         FloodfillMode floodfillMode,
         long bandwidthBytesPerSecond,
         @Nullable Endpoint ipv6Endpoint,
- int firstHopCount) {
+        int firstHopCount) {
     /** Returns whether the external address must be learned from floodfills. */
     boolean requiresAddressDiscovery() {
         return reachability == Reachability.UNKNOWN || (reachability == Reachability.PUBLIC && endpoint.isWildcard());

@@ -61,7 +61,7 @@ final class RelaySampler implements RelaySource {
 
     /** {@code sampleListener} gets the authentic records of each sample. */
     RelaySampler(PresenceContext context, int firstHopCount, Consumer<List<RelayRecord>> sampleListener) {
- sampleSize = Math.max(SAMPLE_SIZE, RELAYS_PER_FIRST_HOP * firstHopCount);
+        sampleSize = Math.max(SAMPLE_SIZE, RELAYS_PER_FIRST_HOP * firstHopCount);
         this.sampleListener = sampleListener;
         this.context = context;
         retryBackoff = new Backoff(context.environment().random(), MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);

@@ -93,6 +93,10 @@ final class TunnelMonitor {
         if (congestionEndMillis == Long.MIN_VALUE && unreliabilityEndMillis == Long.MIN_VALUE) {
             return health;
         }
+        if (getNowMillis() >= Math.max(congestionEndMillis, unreliabilityEndMillis)) {
+            congestionEndMillis = Long.MIN_VALUE;
+            unreliabilityEndMillis = Long.MIN_VALUE;
+        }
         if (health.isWorking() && getNowMillis() < congestionEndMillis) {
             return TunnelHealth.CONGESTED;
         }

@@ -29,6 +29,12 @@ final class TunnelRanking {
     private final OriginContext context;
     private final List<OriginTunnel> tunnels = new ArrayList<>();
 
+    // The latest result of sortTunnels, and what it depends on. Each lookup in progress asks for it at each change of
+    // health.
+    private List<OriginTunnel> order = List.of();
+    private List<OriginTunnel> orderedInput = List.of();
+    private List<TunnelHealth> orderedHealths = List.of();
+
     TunnelRanking(OriginContext context) {
         this.context = context;
     }
@@ -39,6 +45,9 @@ final class TunnelRanking {
     }
 
     boolean removeTunnel(OriginTunnel tunnel) {
+        // An idle pool must not retain closed tunnels.
+        order = List.of();
+        orderedInput = List.of();
         return tunnels.remove(tunnel);
     }
 
@@ -76,6 +85,28 @@ final class TunnelRanking {
 
     /** Returns a copy sorted by health. Where health is equal, consecutive tunnels have different first hops. */
     List<OriginTunnel> getTunnels() {
+        if (!isOrderCurrent()) {
+            orderedInput = List.copyOf(tunnels);
+            orderedHealths = tunnels.stream().map(OriginTunnel::getHealth).toList();
+            order = sortTunnels();
+        }
+        return new ArrayList<>(order);
+    }
+
+    private boolean isOrderCurrent() {
+        if (orderedInput.size() != tunnels.size()) {
+            return false;
+        }
+        for (int index = 0; index < tunnels.size(); index++) {
+            OriginTunnel tunnel = tunnels.get(index);
+            if (!tunnel.equals(orderedInput.get(index)) || tunnel.getHealth() != orderedHealths.get(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private List<OriginTunnel> sortTunnels() {
         List<OriginTunnel> ranked = new ArrayList<>(tunnels);
         ranked.sort(Comparator.comparing(OriginTunnel::getHealth));
         for (int index = 1; index < ranked.size(); index++) {

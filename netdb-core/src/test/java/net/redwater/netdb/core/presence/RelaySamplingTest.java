@@ -1,6 +1,5 @@
 package net.redwater.netdb.core.presence;
 
-import net.redwater.netdb.core.tunnel.TunnelManager;
 import static net.redwater.netdb.core.presence.PresenceContexts.createContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.testing.Datagram;
+import net.redwater.netdb.core.tunnel.TunnelManager;
 import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
@@ -119,7 +119,8 @@ class RelaySamplingTest {
         network.floodfills
                 .subList(1, 7)
                 .forEach(source -> source.exchange().registerHandler(RequestType.RELAY_SAMPLE, request -> {}));
-        RelaySampler sampler = new RelaySampler(createContext(network, network.floodfills.get(0)), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
+        RelaySampler sampler = new RelaySampler(
+                createContext(network, network.floodfills.get(0)), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
 
         sampler.start();
         network.scheduler.advanceTime(1000);
@@ -277,7 +278,8 @@ class RelaySamplingTest {
     }
 
     private RelaySampler startSampler() {
-        RelaySampler sampler = new RelaySampler(createContext(network, network.addPeer()), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
+        RelaySampler sampler = new RelaySampler(
+                createContext(network, network.addPeer()), TunnelManager.MIN_FIRST_HOP_COUNT, records -> {});
         sampler.start();
         return sampler;
     }

@@ -17,6 +17,7 @@ import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.unix.UnixChannelOption;
+import io.netty.util.AttributeKey;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
 import java.net.Inet6Address;
@@ -43,7 +44,10 @@ final class DatagramChannels {
      * Absorbs a garbage collection pause. A larger buffer would make every reply of a saturated floodfill too late. Linux
      * caps it at {@code net.core.rmem_max}.
      */
-    private static final int SOCKET_RECEIVE_BUFFER_BYTES = 512 << 10;
+    static final int DEFAULT_BUFFER_BYTES = 512 << 10;
+
+    /** The size that was asked for. Linux reports twice as much. */
+    private static final AttributeKey<Integer> BUFFER_BYTES = AttributeKey.valueOf("netdb.bufferBytes");
 
     private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
@@ -51,8 +55,9 @@ final class DatagramChannels {
 
     private DatagramChannels() {}
 
-    static DatagramChannel bind(EventLoop eventLoop, boolean useEpoll, Endpoint endpoint) throws IOException {
-        return bind(eventLoop, useEpoll, endpoint, false);
+    static DatagramChannel bind(EventLoop eventLoop, boolean useEpoll, Endpoint endpoint, int bufferBytes)
+            throws IOException {
+        return bind(eventLoop, useEpoll, endpoint, bufferBytes, false);
     }
 
     /**
@@ -64,8 +69,12 @@ final class DatagramChannels {
         try {
             try {
                 openChannels.forEach(channel -> setReusePort(channel, true));
-                DatagramChannel channel =
-                        bind(firstChannel.eventLoop(), firstChannel instanceof EpollDatagramChannel, endpoint, true);
+                DatagramChannel channel = bind(
+                        firstChannel.eventLoop(),
+                        firstChannel instanceof EpollDatagramChannel,
+                        endpoint,
+                        firstChannel.attr(BUFFER_BYTES).get(),
+                        true);
                 setReusePort(channel, false);
                 return channel;
             } finally {
@@ -94,7 +103,8 @@ final class DatagramChannels {
                         enabled);
     }
 
-    private static DatagramChannel bind(EventLoop eventLoop, boolean useEpoll, Endpoint endpoint, boolean reusePort)
+    private static DatagramChannel bind(
+            EventLoop eventLoop, boolean useEpoll, Endpoint endpoint, int bufferBytes, boolean reusePort)
             throws IOException {
         InetSocketAddress address = endpoint.toSocketAddress();
         SocketProtocolFamily family =
@@ -102,7 +112,8 @@ final class DatagramChannels {
         DatagramChannel channel = useEpoll ? createEpollChannel(family) : createNioChannel(family);
         channel.config().setAllocator(PooledByteBufAllocator.DEFAULT).setWriteBufferWaterMark(SEND_QUEUE_BYTES);
 
-        enlargeReceiveBuffer(channel, !reusePort);
+        channel.attr(BUFFER_BYTES).set(bufferBytes);
+        enlargeReceiveBuffer(channel, bufferBytes, !reusePort);
         if (reusePort) {
             setReusePort(channel, true);
         }
@@ -122,15 +133,15 @@ final class DatagramChannels {
     }
 
     /** A sandbox may deny the option. The default buffer only loses more datagrams during a pause. */
-    private static void enlargeReceiveBuffer(DatagramChannel channel, boolean isFirstChannel) {
+    private static void enlargeReceiveBuffer(DatagramChannel channel, int bufferBytes, boolean isFirstChannel) {
         try {
-            channel.config().setReceiveBufferSize(SOCKET_RECEIVE_BUFFER_BYTES);
+            channel.config().setReceiveBufferSize(bufferBytes);
             int grantedBytes = channel.config().getReceiveBufferSize();
-            if (isFirstChannel && grantedBytes < SOCKET_RECEIVE_BUFFER_BYTES) {
+            if (isFirstChannel && grantedBytes < bufferBytes) {
                 LOG.info(
                         "The UDP receive buffer has {} bytes instead of {}, so a pause loses more datagrams. On Linux, raise net.core.rmem_max.",
                         grantedBytes,
-                        SOCKET_RECEIVE_BUFFER_BYTES);
+                        bufferBytes);
             }
         } catch (ChannelException denied) {
             if (isFirstChannel) {

@@ -50,7 +50,13 @@ public final class RouterLoop implements Executor {
      * @throws IOException if the port is in use or the address is not local
      */
     public UdpSocket bind(Endpoint endpoint) throws IOException {
-        return new UdpSocket(DatagramChannels.bind(eventLoop, useEpoll, endpoint), errorHandler);
+        return bind(endpoint, DatagramChannels.DEFAULT_BUFFER_BYTES);
+    }
+
+    /** Like {@link #bind(Endpoint)}, with a receive buffer of at least {@code minBufferBytes}, if the system grants that. */
+    public UdpSocket bind(Endpoint endpoint, int minBufferBytes) throws IOException {
+        int bufferBytes = Math.max(minBufferBytes, DatagramChannels.DEFAULT_BUFFER_BYTES);
+        return new UdpSocket(DatagramChannels.bind(eventLoop, useEpoll, endpoint, bufferBytes), errorHandler);
     }
 
     /** Queues {@code task} for this loop's thread. Callable from any thread. */

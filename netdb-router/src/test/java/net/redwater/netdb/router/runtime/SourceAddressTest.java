@@ -47,7 +47,8 @@ class SourceAddressTest {
         peer = new DatagramSocket(Endpoint.ofLoopback(0).toSocketAddress());
         peer.setSoTimeout(30_000);
         table = new SourceTable(
-                DatagramChannels.bind(group.next(), false, Endpoint.ofWildcard(true, 0)),
+                DatagramChannels.bind(
+                        group.next(), false, Endpoint.ofWildcard(true, 0), DatagramChannels.DEFAULT_BUFFER_BYTES),
                 (source, channel) -> {},
                 address -> !removedAddresses.contains(address.withPort(1)),
                 () -> nowMillis);
