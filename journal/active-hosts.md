@@ -50,7 +50,7 @@ Seconds until all hosts are saved, and in brackets the first calls that failed. 
 | Slots of the tunnel's round trip and 0.4 s | 3.6, 2.8, 4.5 (0) | 12, 11, 12 (2, 1, 1) | 22, 25, 30 (9, 10, 9) |
 | **Slots of the last claim's duration, with random skips** | 3.6, 3.3, 4.5 (0) | 16, 12, 12 (2, 2, 1) | 24, 38, 25 (10, 12, 9) |
 
-The third row was my choice until three cases of `ConcurrentRemovalTest` failed. Its replicas are slow and its tunnels are not, so the slot was too short, and two hosts deposed each other in lockstep.
+With the salts 4 to 6, the last row took 3.5 to 6.3 s, 12 s and 26 to 36 s. The third row was my choice until three cases of `ConcurrentRemovalTest` failed. Its replicas are slow and its tunnels are not, so the slot was too short, and two hosts deposed each other in lockstep.
 
 ## Checks
 
@@ -63,6 +63,8 @@ The third row was my choice until three cases of `ConcurrentRemovalTest` failed.
 | 3,000 random histories of full groups, with liars, a rotation and a table change | 844,301 | |
 
 `HostingModelTest` checks the product: each lookup lists every primary whose saved entry point is live, and each carried entry point is of the same key, for no further reader and no longer.
+
+Three real processes with a lifetime of 70 s registered one key. All 28 lookups in the next 140 s returned all three entry points.
 
 ## What remains
 

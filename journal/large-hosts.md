@@ -42,7 +42,7 @@ when the last one ends. [The threat model](../docs/threat-model.md#linking-a-ser
 
 ## What remains
 
-- The services of a batch renew within a few minutes of each other for days, since each interval varies by only 17 s. The peak is at most 167 a second, and below that of the batch.
+- The services of a batch renew within a few minutes of each other for days, since each interval varies by only 17 s. The peak is at most 167 a second (calculated).
 - A floodfill's store and the services each take their share of the whole heap, so a router that fills both can exhaust it.
 - A failed withdrawal of a batch is not repeated, as for a single call: the key is erased by then.
 - [Performance](../docs/performance.md) has the figures. On the devnet, the 18 other routers share the host's cores, and take most of their time.
