@@ -55,6 +55,8 @@ As committed, with the changes switched off and on in one build:
 | `surge-skewed.toml` | 7 | 167,003 to 166,962 | 5,626 to 5,370 | 2 to 3 | 10,000 |
 | `hot-key-overload.toml` | 7 | 85 to 72 | 1 to 2 | 0 | 9,011 to 8,978 |
 
+`thin-uplinks.toml` and `unreliable-relays.toml` give identical results with seed 7. The switch of this table also covers [the change for dead witnesses](hot-key-tail.md#dead-witnesses).
+
 ## The three suspects
 
 | Switched off | Result |

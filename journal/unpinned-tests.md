@@ -49,4 +49,4 @@ With the former shared generator, seeds 1489, 20002441, 22000220, 22000415, 2200
 The three seeds of bug 461 now pass, so its trigger has been tested only on a constructed history.
 
 With the streams and the hosting code, the suite's 144 high seeds and about its first 1,000 had one failure: seed 588, which is bug 520. Its cause is not traced. A window of 15 s was too short: one salt failed a publish 18 s after the step.
-Of 60 fresh seeds of that pattern, one failed two publishes after such a step, and one exceeded the limit on membership queries. A rare failure without a listed trigger still fails the suite, as it should.
+Of 60 fresh seeds of that pattern, one failed two publishes after such a step, and one exceeded the limit on membership queries. Six scenarios written for bug 520 (80% of the clocks back by 50 to 900 s, for 20 or 60 s, on slow links) had no violation, so it has no test. A rare failure without a listed trigger still fails the suite, as it should.
