@@ -27,10 +27,13 @@ import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import org.junit.jupiter.api.Test;
 
-/** A router without IPv4 in an IPv4 network of 16 floodfills and 24 relays. */
+/** A router without IPv4 in an IPv4 network of 16 floodfills and 13 relays. */
 class Ipv6OnlyRouterTest {
     private static final int FLOODFILL_COUNT = 16;
-    private static final int RELAY_COUNT = 24;
+
+    /** Too few for a sufficient sample, whose first appearance replaces the first hops of any router. */
+    private static final int RELAY_COUNT = 13;
+
     private static final int CLIENT_INDEX = FLOODFILL_COUNT + RELAY_COUNT;
 
     private record SentDatagram(Endpoint destination, DatagramType type, byte[] bytes) {}
