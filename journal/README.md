@@ -151,6 +151,7 @@ each decision; [docs](../docs) has the current ones.
 
 - [CPU per lookup: the baseline, the profile, and a missed target](cpu-per-lookup.md)
 - [CPU per lookup with one process per router](cpu-per-process.md)
+- [CPU per lookup at Redwater's ratios: a flat profile](cpu-flat-profile.md)
 - [The options of a lookup, each by itself](lookup-options.md)
 - [Interfaces, memory, joining and a mass crash](interface-timings.md)
 - [Runs on real machines](real-machines.md)

@@ -13,7 +13,7 @@ One schedule plus one cancel, with 10,000 timers pending and delays of 0.25 to 2
 | Option | ns | |
 |---|---|---|
 | Netty's `schedule`, one heap entry per timer | 226, 221, 215 | |
-| One Netty timer per millisecond, with a linked list behind it | 79, 97, 82 | chosen |
+| One Netty timer per millisecond, with a linked list behind it | 79, 97, 82 | chosen, and [later replaced](cpu-flat-profile.md#changes) by a wheel without a tick |
 | A hashed timing wheel | not built | Its tick would wake an idle router. |
 
 The loop scheduled 1,000 timers at a time, which is the buckets' best case. A quiet router gets a bucket per timer and

@@ -3,7 +3,7 @@
 A floodfill confirms a record only after an fsync, and must keep answering queries meanwhile.
 
 SQLite (WAL, `synchronous = FULL`, upserts) runs behind one writer thread. Whatever queues during one commit forms the
-next, so there is no batching delay to tune. An append-only log would write fewer bytes, but we would own its compaction
+next, and [only a sustained rate](cpu-flat-profile.md#changes) of over 125 commits a second is delayed. An append-only log would write fewer bytes, but we would own its compaction
 and recovery.
 
 Writes of 700 bytes to 10,000 random keys, in single 2 s runs on a heavily loaded VM:

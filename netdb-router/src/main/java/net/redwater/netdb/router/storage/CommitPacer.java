@@ -3,8 +3,8 @@ package net.redwater.netdb.router.storage;
 import net.redwater.netdb.core.overload.LeakyBucket;
 
 /**
- * Limits the sustained rate of commits, so that more writes share each. A commit costs as much CPU time as dozens of rows, and on a fast
- * disk nearly every write would get its own. Bursts and lower rates are not delayed (journal/cpu-per-lookup.md).
+ * Limits the sustained rate of commits, so that more writes share each. A commit costs far more CPU time than a row, and on a fast
+ * disk nearly every write would get its own. Bursts and lower rates are not delayed (journal/cpu-flat-profile.md).
  */
 final class CommitPacer {
     static final long INTERVAL_MILLIS = 8;
