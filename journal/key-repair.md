@@ -68,6 +68,21 @@ Each service draws its own delay, and the windows exceed the poll interval, so t
 | Stores in the worst 10 s, over the run's median | 8.3 | 13.7 |
 
 
+Seed 2, for 700 s and only after the change: 60 of 21,002 lookups failed, the last at 260 s, and no service lapsed. The worst 10 s are a larger multiple than before, although there are fewer calls; a repair is
+a claim and a store, and the median no longer has the retries. The absolute rate of stores was not compared.
+
+| Other scenarios, one run each | Before | After |
+|---|---|---|
+| `loss-35-with-churn.toml`: failed lookups | 110, the last before 1,320 s; stopped at 3,050 s | 79 of 11,410, the last at 1,080 s; 54 lapses |
+| `scenarios/crash-repair.toml`: failed lookups of 16,048 | 312 | 234 |
+| Its failed lookups from 300 to 420 s of the run | 83 | 35 |
+| Its failed publishes | 122 | 74 |
+| Its violations of promise 1 | 177 | 99 |
+
+In the last scenario, one region has 2 silent members of both groups and loses further seniors. Its table shows a read, so its services take the long window, and routers' keys and missing keys are not repaired at all.
+The earlier version ran with the modes `drop` and `stall`, having no audits to evade. The violations are **bug 830**, which both versions have: promise 1 excuses successors without a source only if half of the former closest group was removed.
+A window that shrinks with the share of the table that was lost would repair these services about 100 s sooner. It was not tried.
+
 ## Limits
 
 - A service whose renewal is due in the 4 to 5 minutes without a read still lapses, and returns with the repair.
