@@ -45,7 +45,8 @@ An overloaded floodfill cannot be told from one that always says `BUSY`, except 
 
 | Scenario | Before | Evicted | Now |
 |---|---|---|---|
-| `silent-5.toml` | 2,596 lookups fail after 300 s; 27 lapses | 125 to 165 s | No lapse. The last lookup fails at 350 s, **which misses the target of 300 s**. |
+| `silent-5.toml` | 2,596 lookups fail after 300 s; 27 lapses | Nearly all by 185 s | No lapse. The last lookup fails at 350 s, **which misses the target of 300 s**. |
+| `silent-20.toml` | 403 lookups fail after 900 s | Nearly all by 700 s | The last lookup fails at 780 s. 55 services lapse. |
 | A fifth of 320 floodfills drop requests | Not run | 99% within 270 s | No failed call among 100 services |
 
 Eviction alone left 13 lapses and as many failed lookups in `silent-5.toml`, because the successors found no read to catch up from. The host's repair of its key ends that, 130 to 190 s after the eviction.
@@ -71,5 +72,5 @@ An idle network of 100 floodfills and 40 relays sends 5.66 instead of 5.43 datag
 
 - A floodfill sees in the gossip that it is suspected, and can serve until the audits have passed. Last relays can warn it too, since an audit's targets are not one key's replicas.
 - The audit of a reported member stores a record, but a survey does not. So a floodfill that refuses stores, and gets its records by reconciliation, is never suspected.
-- Floodfills that remove a member first list it again if two polls precede the others' removal.
+- Floodfills that remove a member first list it again if two polls precede the others' removal. In `silent-20.toml` that undid 5% of the removals.
 - No eviction has run on real processes. On real machines, `redwater-limits.toml` sent 127,813 audit queries, of which 341 failed, and evicted no honest or evasive floodfill.
