@@ -82,6 +82,7 @@ each decision; [docs](../docs) has the current ones.
 - [The congestion window on real sockets](overload-on-sockets.md)
 - [A crash of a tenth of 1,000 hosts](crash-at-full-load.md)
 - [Bursts of lookups, and the timeout of a call](lookup-bursts.md)
+- [A gateway](gateway.md)
 - [A weak read pipelines its attempts](pipelined-attempts.md)
 - [Which hedges are worth their load](hedges.md)
 - [Every router knows the hot keys](hot-key-list.md)

@@ -1,0 +1,63 @@
+# A gateway
+
+## Problem
+
+One router completed 3,580 lookups a second through the Java API and 2,070 through HTTP, on loopback. Constants came before the hardware: 300 new keys a second, two first hops,
+4,096 calls and 1,088 connections. The targets are 10,000 and 5,000, also for keys that the router has never seen.
+
+## Method
+
+`netdb scenario benchmark-gateway` runs 24 floodfills and 160 relays in a second process, with a round trip of 100 ms on each link, so a bare lookup takes 400 ms. The floodfills run the production
+handler, but answer from one shared table of signed records. The load is open, and every answer is checked. Each figure is **one run** on virtual Xeon cores of a machine with a load average
+of about 60. Rows marked * had 48 relays, and so only about 10 first hops. The old and the new version were not alternated.
+
+## Where the time goes
+
+At 10,000 new keys a second the process takes 230 µs per lookup. A profile at 3,500 a second divides its time into the loop (48%), verification and callbacks (31%) and storage (13%).
+The loop is the limit: 80 µs allow 12,500 a second. About 40% of it is symmetric cryptography, in some 40 small calls. Moving that to other threads was not tried.
+
+| Step | New keys through Java | Loop per lookup |
+|---|---|---|
+| 16 first hops and higher limits on calls * | 4,023 of 4,000 a second | 197 µs: 40% Ed25519, 10% X25519 |
+| Verification on other threads; a secret cache that grows when it keeps evicting * | 3,477 of 3,500 | 106 µs |
+| A young generation of 768 MiB instead of 128, and a larger one in the network * | 4,999 of 5,000; before, 3,736 of 4,500 | 96 µs |
+| The network on 6 further cores | **5,173** of 10,000; 43,811 failed | 82% busy |
+| The four changes under "The collapse" | 9,543 and 10,013 of 10,000; none failed; p99 1,008 and 729 ms | 80 µs |
+
+The changes of one row were not measured alone; the profile gives their shares.
+
+## The collapse
+
+From about 7,500 a second, responses went missing, and goodput fell to a third. We first blamed the loop. But pauses of 35 to 80 ms exceeded the 45 ms of responses that the receive buffer held (calculated).
+The losses withdrew a tunnel, and its 500 lookups retried at once, through tunnels that then lost responses too. Each change of health also sorted the pool once per lookup in progress, which took 22% of the loop.
+
+The buffer now has 256 KiB per first hop. Lookups on a tunnel with over 128 requests await their own timeouts, and the pool keeps its order. The benchmark's network has a collector without pauses.
+
+**Open:** a network that runs out of CPU time goes silent instead of refusing, and no window follows silence. Goodput was then 20 to 70% of the offered rate, before those changes. They were not measured in that case.
+
+## Relays with the default bandwidth
+
+| First hops | Sample of relays | Offered | Found | Failed |
+|---|---|---|---|---|
+| 2 * | 36 | 3,000 | 2,532 | 4,180 |
+| 16 * | 36 | 5,000 | 2,787 | 15,491 |
+| 16 | 96 | 5,000 | 5,055 | 0 |
+
+The setting alone gained almost nothing: the small sample gave about 10 tunnels, which shared their later relays. The last row also has the larger network and the changes above.
+
+## HTTP
+
+Without pipelining, each lookup in progress needs a connection, so their limit follows that of calls. With the gateway, the network and the client on the same 4 cores, 4,000 a second had a p99 of 496 ms *.
+At 5,000 those cores were saturated, with the loop half idle: 4,485 and 4,729 were found, and 934 and 1 failed. Without link delays, which cost the network's process time, 4,986 were found and none failed.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| A cache of verified signatures? | No | It does nothing for a crawler, and other threads take the cost off the loop for every key. |
+| Versions on disk only? | No | Packed rows take up to 115 bytes instead of about 170 (calculated), and the limit follows the heap. |
+| Tunnels added under load? | No | A relay that stalls could cause further draws of paths. |
+| One limit on all identities' earlier answers? | No | An eviction would show another identity's activity. |
+| How is an earlier answer invalidated? | It must equal the identity's highest version | Withdrawals, records from peers and a second client of the same name then need no hook. |
+| Remember a peer's record that is rejected? | No | An expired or unreadable one could make the identity refuse the replicas' version. |
+| How many lookups does `lookup -` start? | As many as ended in the last 2 s | A fixed 3,072 would outlast their deadline on a network that serves 300 a second. |
