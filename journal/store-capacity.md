@@ -48,7 +48,12 @@ One run each. The first two rows are parts of `million-services.toml`, with its 
 |---|---|---|---|---|---|
 | One host's share, on sockets, 90 s | 20; 7,812 | 0 of 28,081 | 0 of 13,393 | 819; 1,409 | Passed |
 | A twenty-fifth, simulated | 100; 40,000 | 0 of 383,437 | 0 of 23,855 | 668; 885 | Passed |
-| A fifth of a network with 600 services per floodfill, all keys rotating at once, simulated | 50; 30,000 | 0 of 100,589 | 0 of 52,826 | | Ran out of its heap of 4 GB |
+| 600 services per floodfill, simulated; 36 publishes had failed in its setup | 250; 150,000 | 0 of 499,069 | 0 of 256,230 | 643 | Passed |
+| A fifth of that, all keys rotating at once, simulated | 50; 30,000 | 0 of 100,589 | 0 of 52,826 | | Ran out of its heap of 4 GB |
+| `million-services-slice.toml`, simulated: a quarter of the floodfills crash | 500; 50,000 | 4,756 of 314,311 | 7,728 of 79,833, with retries | | Not finished |
+
+In the last row no call fails before the crash. Then about 2% of the lookups fail, and still 1.7% after 110 s; failed publishes are retried, and rise to 90 a second. We did not trace this. Keys that have
+lost their quorum would explain it, since they stay unavailable until the removals.
 
 Publishes are slow after the crash: the p99 of the whole run is 5.5 s in the second row, where a fifth of all saves are unconfirmed.
 
