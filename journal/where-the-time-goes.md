@@ -220,6 +220,11 @@ The median machine computed for 21% of the time, was in the kernel for 29%, wait
 **The setup overloaded the machines too.** It ended on half of the hosts at 93 s, on 90% at 113 s and on the last at 159 s, and about 42,000 first publishes failed, mostly `BUSY`. The earlier run had saved all services by 95 s. A first publish is now a
 claim and a store, where the testbed then sent a store alone.
 
+## Fifth cluster: a million services, and the limits again
+
+**Questions.** Do 2,500 floodfills hold a million renewing services at 40,000 lookups a second, also through a crash? Do audits evict only silent floodfills on stalling and saturated machines, and do keys recover
+after the removals? One machine can run a hundredth of that. Both scenarios need 128 machines of 4 cores.
+
 ## What stands in the way, largest first
 
 1. **Aged Sybils beside hot keys** overload their seniors: the only phase on one-core machines that misses 1,000 ms. Reproduce it in the simulator with `redwater-half.toml` and a processor model, then turn off the three suspects singly.
