@@ -225,6 +225,41 @@ claim and a store, where the testbed then sent a store alone.
 **Questions.** Do 2,500 floodfills hold a million renewing services at 40,000 lookups a second, also through a crash? Do audits evict only silent floodfills on stalling and saturated machines, and do keys recover
 after the removals? One machine can run a hundredth of that. Both scenarios need 128 machines of 4 cores.
 
+### `redwater-limits.toml`, `d8b58299`
+
+One run, with audits, the repair of keys and the fix for bug 691. No answer was wrong. Of 127,813 audits 341 failed, and no floodfill was evicted; the silent ones of this scenario pass audits.
+
+| From s | Phase | Successes: p50; p99 | Times the limit of 676 ms | Echoes' p99 | Failed lookups | Median machine: computing; kernel; idle, percent | Worst machine's idle time |
+|---|---|---|---|---|---|---|---|
+| 0 | Peak | 541; **950** | 1.41 | 858 | 0 | 21; 25; 41 | 11 |
+| 60 | 12,000 a second ask for one cold key | 623; 1,933 | 2.86 | 1,827 | 10 | 26; 26; 36 | 7 |
+| 130 | 1.5 times | 565; 1,073 | 1.59 | 974 | 0 | 30; 31; 29 | 8 |
+| 170 | Twice | 631; 1,606 | 2.38 | 1,279 | 13 | 37; 33; 22 | 8 |
+| 210 | Three times: 118,320 succeed a second | 1,311; 6,029 | 8.92 | 2,755 | 1.4% | 48; 31; 12 | 4 |
+| 250 | Peak | 528; 1,360 | 2.01 | 817 | 24 | 22; 26; 42 | 17 |
+| 310 | A tenth has crashed | 578; **1,884** | 2.79 | 934 | 0.26% | 26; 29; 36 | 9 |
+| 400 | 1.5 times, during the removals | 696; 2,802 | 4.14 | 2,021 | 0.30% | 39; 32; 22 | 6 |
+| 440 | Twice | 655; 1,901 | 2.81 | 1,755 | 0.27% | 39; 32; 21 | 7 |
+| 480 | Three times: 119,060 succeed | 1,204; 4,620 | 6.83 | 2,404 | 0.80% | 47; 32; 12 | 6 |
+| 520 | Peak | 549; 1,475 | 2.18 | 885 | 0.17% | 23; 26; 40 | 10 |
+
+The rest of a machine's time is 2% of disk waits and 3 to 7% of stolen time, which reached 48% on the worst. The setup ended on half of the hosts at 132 s, on 90% at 134 s and on the last at 141 s.
+
+| Mean ms | Peak: median | Peak: slowest 1% | Crowd: slowest 1% | After the crash: slowest 1%, with failures |
+|---|---|---|---|---|
+| Link delay | 366 | 413 | 435 | 311 |
+| The real network, queues and late timers | 46 | 261 | 682 | 99 |
+| Further attempts after a response; after silence | 0 | 113; 103 | 139; 228 | 2,583; 991 |
+| The wait for the quorum, the last relay's timeout and cell repair | 94 | 207 | 305 | 297 |
+| Proxies' batches and attestations | 14 | 24 | 541 | 82 |
+| Sum, with smaller parts | 541 | 1,170 | 2,560 | 4,624 |
+
+- **At the peak the tail is the machines':** 1.11 times the echoes' p99, and the crowd's is 1.06 times. The crowd doubles the echoes' p99 while the median machine hardly changes, so a few machines saturate. We did not identify them.
+- **The first seconds of three times the peak are the worst.** 4,000 to 6,500 lookups a second fail for 10 s, and under 100 from 25 s on, at the same load. After it the p99 needs 25 s to return below 1,000 ms.
+- **After the crash,** the p99 is 3,113 ms for 5 s, 2,343 for 5 more, and then 1,800 to 2,000 until the removals. Half of those were complete 100 s after the crash, and 90% after 140 s.
+- **The repair works, but late.** Failed publishes fell from about 30 a second to 1 by 215 s after the crash, and failed lookups from 105 to 30 by 245 s. We did not trace the rest; nobody repairs missing keys. **47 services lapsed** before their repair.
+- 65 failed or late calls were violations, and 140,877 were excused, 110,337 of them by overload.
+
 ## What stands in the way, largest first
 
 1. **Aged Sybils beside hot keys** overload their seniors: the only phase on one-core machines that misses 1,000 ms. Reproduce it in the simulator with `redwater-half.toml` and a processor model, then turn off the three suspects singly.
