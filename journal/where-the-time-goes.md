@@ -260,6 +260,10 @@ The rest of a machine's time is 2% of disk waits and 3 to 7% of stolen time, whi
 - **The repair works, but late.** Failed publishes fell from about 30 a second to 1 by 215 s after the crash, and failed lookups from 105 to 30 by 245 s. We did not trace the rest; nobody repairs missing keys. **47 services lapsed** before their repair.
 - 65 failed or late calls were violations, and 140,877 were excused, 110,337 of them by overload.
 
+## 500 one-core machines again
+
+**Question.** Does the partial fix of bug 691 end the overload that the aged Sybils caused? The simulator reproduces it only with an injected pause, and not with that placement.
+
 ## What stands in the way, largest first
 
 1. **Aged Sybils beside hot keys** overload their seniors: the only phase on one-core machines that misses 1,000 ms. Reproduce it in the simulator with `redwater-half.toml` and a processor model, then turn off the three suspects singly.
