@@ -38,7 +38,7 @@ Past 16 entry points or 4,110 bytes, each host gets one in turn. Rejecting the n
 
 ## Hosts that publish at once
 
-Each claim deposes a host between its grant and its store. With random delays that is unslotted ALOHA, which collapses under load ([bug 62](bug-62-concurrent-publish-livelock.md)). In slots of the
+Each claim deposes a host between its grant and its store. With random delays that is unslotted ALOHA, which collapses under load ([bug 62](bugs/62-concurrent-publish-livelock.md)). In slots of the
 service's clock, competitors claim together, and the highest has the rest of the slot for its store.
 
 Seconds until all hosts are saved, and in brackets the first calls that failed. `ActiveHostsTest`, links of 20 to 200 ms, random salts 1 to 3; these runs also chose the design.

@@ -3,7 +3,7 @@
 **Status.** Built. `TermRules` and `QuorumPolicy` have the rules as pure functions, which the product calls and `TermModelTest` searches. T10 and T11 [changed when they were built](key-repair.md); the counts and estimates below are those of their first form.
 
 **Problem.** One integer encoded a service's delegation, the time, changes of readers and ties. It emulated a compare-and-swap with margins, and each fix caused the next bug:
-[400](bug-400-unsaved-version-erases-master-save.md) led to [500](bug-500-unsaved-master-version-erases-delegated-save.md), [501](bug-501-changes-at-a-delegation-expiry.md) and [502](bug-502-renewal-passes-a-master-removal.md).
+[400](bugs/400-unsaved-version-erases-master-save.md) led to [500](bugs/500-unsaved-master-version-erases-delegated-save.md), [501](bugs/501-changes-at-a-delegation-expiry.md) and [502](bugs/502-renewal-passes-a-master-removal.md).
 
 **Design.** Records are ordered by (generation, term, sequence), as in Multi-Paxos. A host claims a term on a save quorum, whose replies show it the newest record.
 Replicas acknowledge nothing below their highest term. Two saves intersect, so a claim either sees a save or prevents it. The first draft said no more than that, and was unsound
@@ -226,10 +226,10 @@ Each has a search with its keys and calls. The model does not contain today's ar
 
 | Bug | Why it is excluded |
 |---|---|
-| [38](bug-38-private-service-gains-readers.md), concurrent changes; 501; 502 | The later claim sees the removal, or the removal is fenced and not `SAVED`. No key needs another's clock. |
-| [234](bug-234-withdrawal-hides-removal.md) | The same holds for the withdrawal's claim, whatever records intervene. |
+| [38](bugs/38-private-service-gains-readers.md), concurrent changes; 501; 502 | The later claim sees the removal, or the removal is fenced and not `SAVED`. No key needs another's clock. |
+| [234](bugs/234-withdrawal-hides-removal.md) | The same holds for the withdrawal's claim, whatever records intervene. |
 | 400, 500 | An unsaved record follows a granted claim, which fences every lower term until that record has expired. |
-| [323](bug-323-slow-path-fails-removal.md) | The holder removes a client with one store, **if the plaintext is unchanged**, as in `SlowRemovalTest`. With new entry points no design can: a host that may be deposed must hear from a quorum before it sends them. |
+| [323](bugs/323-slow-path-fails-removal.md) | The holder removes a client with one store, **if the plaintext is unchanged**, as in `SlowRemovalTest`. With new entry points no design can: a host that may be deposed must hear from a quorum before it sends them. |
 | 38, unknown list | Only with a private key file. Without one, an evicted retirement still binds no host. |
 | Conditional versions | They are gone. A deposed host of a private service sends only plaintext that its readers already had. |
 
@@ -313,11 +313,11 @@ In seed 1231 the older key had already sent its record, so it reported the retir
 
 Renewals, and a public service's claims within a generation, need no wide save. Without T11, T10 is unnecessary, so the two can be built last.
 
-- **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [I-53](bug-I-53-refusals-that-safety-requires.md) that lose all replicas stay.
+- **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [I-53](bugs/I-53-refusals-that-safety-requires.md) that lose all replicas stay.
 - **A deposed host of a public service sends one more public record,** also after another host has saved a first list. No read returns it, but replicas receive it. That is the price of a renewal without a lookup, and a test shows it.
-- **Evicted retirements** bind no one, as in [bug 43](bug-43-retired-key-works-again.md). A test shows that too.
+- **Evicted retirements** bind no one, as in [bug 43](bugs/43-retired-key-works-again.md). A test shows that too.
 - **A granted claim of a new generation retires the older keys,** also if its host then fails. An unsaved record does so today.
-- **Primaries that publish together** depose each other, and only [slots](active-hosts.md#hosts-that-publish-at-once) separate them. That suffices for the tests of [bug 62](bug-62-concurrent-publish-livelock.md).
+- **Primaries that publish together** depose each other, and only [slots](active-hosts.md#hosts-that-publish-at-once) separate them. That suffices for the tests of [bug 62](bugs/62-concurrent-publish-livelock.md).
 - **Liars** are tolerated by confirmed quorums only, as today. A repair read tolerates none.
 
 ## Several active hosts

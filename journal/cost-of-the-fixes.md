@@ -13,5 +13,5 @@
 | Bytes per lookup | 6,550, 6,485, 6,534 | 6,654, 6,569, 6,636 |
 | The simulation's own CPU time on 32 AMD EPYC cores, s | 546, 389, 401 | 506, 483, 465 |
 
-The median publish takes 92 to 101 ms longer, which fits the round trip that [bug 22](bug-22-restores-and-lost-copies.md) added. Real sockets were not measured.
+The median publish takes 92 to 101 ms longer, which fits the round trip that [bug 22](bugs/22-restores-and-lost-copies.md) added. Real sockets were not measured.
 Earlier commits with fewer of the fixes had a slowest lookup of 4.2 s (`f2c131bc`), and a slowest publish of 8.0 s.

@@ -41,7 +41,7 @@ The model has no bridges, no members that change sides, and not the minimum of 1
 
 ## The loss timeout
 
-Any duration of the lease is safe. It only decides for how long a minority answers, which [must end](bug-20-sides-never-merge.md#why-a-minority-must-stop-answering) before the majority replaces it.
+Any duration of the lease is safe. It only decides for how long a minority answers, which [must end](bugs/20-sides-never-merge.md#why-a-minority-must-stop-answering) before the majority replaces it.
 
 | Change, each with those above it | Last failed lookup after the loss of 35% |
 |---|---|
@@ -81,14 +81,14 @@ In seed 71100128, 5 of 6 founders returned to disks from before 5 volunteers had
 Two new routers joined in between, kept the table of 6 for 12 and 15 s, and counted a save in it. Erased founders already waited 5 s for a backup, but restored ones look like restarted ones.
 
 They now vote *awaits backups* for that time, which only a new router heeds. Voting *erased* instead was tried first, and delayed routers that follow a recovery or the departure of all later members.
-Founders with a recovery are exempt, so that it takes effect at once. Founders whose backups list a later member are [bug 257](bug-257-restore-drops-later-members.md), which stays open.
+Founders with a recovery are exempt, so that it takes effect at once. Founders whose backups list a later member are [bug 257](bugs/257-restore-drops-later-members.md), which stays open.
 
 ## An independent check
 
 | Check | Result |
 |---|---|
 | 16 founders, which are all voters and seeds, leave or move after 30 members have joined | **Bug 700, fixed.** Wide polls asked only the old voters, so some routers never got a table again. 4 of the 6 cases of `VoterDepartureTest` failed, and none on `957d2c6a`. The whole table now names the voters to ask, and decides nothing itself. |
-| 13 of 16 founders are restored to before a growth, in 18 or 19 floodfills plus 3 to 7 newcomers; or all 16, in 23 plus 7 | **[Bug 257](bug-257-restore-drops-later-members.md#with-an-electorate) is more frequent**, and open. |
+| 13 of 16 founders are restored to before a growth, in 18 or 19 floodfills plus 3 to 7 newcomers; or all 16, in 23 plus 7 | **[Bug 257](bugs/257-restore-drops-later-members.md#with-an-electorate) is more frequent**, and open. |
 | 120 random schedules of three partitions, crashes, restarts and opt-outs, among 3 to 16 founders and 16 to 32 newcomers | In 3, a publisher's tables lacked a serving floodfill. In 2 of them publishers had just restarted or reconnected, and in 1 a member was listed as the split began. The protocol covers both by refusing stores, which this check did not observe. |
 
 ## What remains

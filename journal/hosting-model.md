@@ -18,7 +18,7 @@ Bug 1 is rare, and the default seeds would miss it. A first version, in which on
 
 ## On the current code
 
-It found the bugs [190](bug-190-rejected-withdrawal-unregisters.md), [191](bug-191-rejected-update-replaces-publication.md), [192](bug-192-saved-widening-forgotten.md) and [193](bug-193-rejected-record-wins-tie.md)
+It found the bugs [190](bugs/190-rejected-withdrawal-unregisters.md), [191](bugs/191-rejected-update-replaces-publication.md), [192](bugs/192-saved-widening-forgotten.md) and [193](bugs/193-rejected-record-wins-tie.md)
 in over 2,000 seeds, during which the workload grew. It also showed that the simulator looped forever once a suspended process was killed.
 
 With those fixes, the seeds 4000 to 4349 and 5000 to 5274 had no violation. They checked 28,358 calls and 65,800 lookups. The only excuse was used 477 times: a call ended late because its router was paused.

@@ -60,4 +60,4 @@ the closest group's quorum and the seniors that did attest, and probes the other
 | 3 | 5,713 to 1,404 | 8,617 to 3,606 | 8,650 to 2,572 | 4 to 0 | 42 to 59 |
 
 The datagrams rise, probably because fewer calls wait at their origin and share an operation there. What remains is the 4 tunnels, and that wait. We had feared that saturated witnesses, which are silent too, would make this
-a new source of load; `surge-skewed.toml` and `hot-key-overload.toml` [did not change](bug-691-late-proxies.md#what-each-change-gains).
+a new source of load; `surge-skewed.toml` and `hot-key-overload.toml` [did not change](bugs/691-late-proxies.md#what-each-change-gains).

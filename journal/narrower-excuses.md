@@ -11,7 +11,7 @@ It passed 1,137 answers in 15 seeds. All followed a restore of every floodfill t
 |---|---|---|
 | All floodfills were restored (3 seeds) | 312 | Equals a restart of the network, in which promise 1 demands an answer. |
 | The remaining holders, under a third of the closest, were paused or cut off, or had returned less than 5 s before | 821 | The same, with those replicas faulty. |
-| A holder had been back for over 5 s (seed 361) | 4 | Avoidable: [bug 255](bug-255-stale-after-holders-return.md). |
+| A holder had been back for over 5 s (seed 361) | 4 | Avoidable: [bug 255](bugs/255-stale-after-holders-return.md). |
 
 After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,124 are confirmed. The publishers of those versions were often running, but no reader may ask them (R11).
 
@@ -19,7 +19,7 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 
 | Item | Before | Now |
 |---|---|---|
-| I-63 | The loss of every copy excused any answer. | It excuses failures only. The open case of [bug 22](bug-22-restores-and-lost-copies.md) with empty disks would fail a run. |
+| I-63 | The loss of every copy excused any answer. | It excuses failures only. The open case of [bug 22](bugs/22-restores-and-lost-copies.md) with empty disks would fail a run. |
 | I-64 | A rollback excused answers without an end, if a third of the floodfills had any fault. | Only while no floodfill that could know of the save has been connected. |
 | I-65 | One hostile replica, at any time, turned `wrong_answer` off. | Only while a third of the closest were faulty, and those answers are counted: 42, in 4 seeds. |
 | I-66 | Any expired higher version, or any two wrong clocks, excused a denial. | No expired unsaved version does, and the clocks must have the same step. The `SAVED` of a superseded version is wrong. |
@@ -51,7 +51,7 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 
 ## What remains
 
-The [README](../README.md#known-issues) has a row for each gap.
+The [README](../docs/known-issues.md) has a row for each gap.
 
 | Gap | Test that is expected to fail |
 |---|---|

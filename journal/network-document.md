@@ -1,7 +1,7 @@
 # The network document
 
 **Problem.** A changed parameter needed a restart of all routers, and one with the old file refused every call. A network file's seeds aged until nobody could join with it
-([bug 29](bug-29-lost-founders.md)). [The formats and rules](../docs/protocol/document.md) are in the manual.
+([bug 29](bugs/29-lost-founders.md)). [The formats and rules](../docs/protocol/document.md) are in the manual.
 
 ## Changing placement
 
@@ -78,6 +78,6 @@ the thief grinds a digest or signs a longer chain. Only the floodfills know whic
 ## Seeds
 
 A new router needed most of its seeds, so 3 live ones beside 3 departed ones were useless. Three fresh votes that are most of the *replies* now suffice, or two among up to 5 seeds, as in a wide poll.
-The cost: three hostile seeds decide while all honest ones are silent, which [bug 740](bug-740-minority-of-seeds.md) limits. `BUSY` counts as a reply, so overload does not give them that majority.
+The cost: three hostile seeds decide while all honest ones are silent, which [bug 740](bugs/740-minority-of-seeds.md) limits. `BUSY` counts as a reply, so overload does not give them that majority.
 
 A web server is trusted less than a member who hands over a file. The fingerprint pins the network and its first keys, and only signed seeds count.

@@ -43,7 +43,7 @@ repetitions back off exponentially; `PublishCostTest` bounds them at 5 attempts 
 
 ## Write counters in batches
 
-[Announcing the write counter](bug-22-restores-and-lost-copies.md) costs each of 13.5 replicas two queries and two replies: 59 of the 120 datagrams of a renewal. Announcements were spaced by 2% of the
+[Announcing the write counter](bugs/22-restores-and-lost-copies.md) costs each of 13.5 replicas two queries and two replies: 59 of the 120 datagrams of a renewal. Announcements were spaced by 2% of the
 bandwidth, which is 6 ms by default, so none was ever shared. Now they are 250 ms apart after a burst of 4, and a batch's records wait for its commit. The rule itself is unchanged.
 
 Simulated with 100 floodfills and 104 renewals a second, which is the rate per floodfill of a million services. One run each:
@@ -58,7 +58,7 @@ Simulated with 100 floodfills and 104 renewals a second, which is the rate per f
 
 **The target of 55 is missed, and at Redwater's 2 stores a second per floodfill batches gain almost nothing.** Without any announcement a renewal still takes about 60: 27 for the queries and replies, 12 for its tunnel, and the rest for cells and uploads.
 
-A last relay now waits 250 ms longer before it repeats a store's query. With that wait for every repetition, the second repair of [bug 542](bug-542-missed-store.md) no longer fitted into the fan-out, and its test failed. Only the first waits longer.
+A last relay now waits 250 ms longer before it repeats a store's query. With that wait for every repetition, the second repair of [bug 542](bugs/542-missed-store.md) no longer fitted into the fan-out, and its test failed. Only the first waits longer.
 
 | Not built | Datagrams per renewal at a low rate, calculated | Why not |
 |---|---|---|

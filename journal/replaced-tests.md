@@ -563,7 +563,7 @@ Three models that wrote none of these changes read them.
 | `PartialRemovalTest`'s first case asks whether a floodfill serves, not whether it may answer | Formally weaker | It exempts a replica that lacks its own entry. The former assertion passes too. |
 | `SentAttemptsTest`, `RosterBackupTest`, `LookupBurstTest`, `SmallestNetworkTest`, `DisconnectedLastRelayTest` and the other membership tests | As strict | Only helpers and arguments changed. |
 | `RemovalEstimator`, narrowed | Narrower, with **one wider effect** | A volunteer that missed its listing no longer counts toward a silent half either, so more removals count as possible, which some excuses use. In the reader's example 3 of 8 are silent, so the removal is possible. |
-| Seed 1489 of `.ci/suites/random-scenarios` is expected to fail | **Weaker** | It shows open [bug 463](bug-463-return-just-after-a-removal.md). Any other result of that seed fails the suite. The three models did not read this change. |
+| Seed 1489 of `.ci/suites/random-scenarios` is expected to fail | **Weaker** | It shows open [bug 463](bugs/463-return-just-after-a-removal.md). Any other result of that seed fails the suite. The three models did not read this change. |
 | `PartialRemovalTest` takes a table size (bug 490) | Not read by them | Its author reports no changed limit or time. |
 
 ## Scenarios that use the hosting code

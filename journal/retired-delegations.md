@@ -22,7 +22,7 @@ The entry is a row of another length in the same table, so stored databases need
 
 ## What remained
 
-[Bug 43](bug-43-retired-key-works-again.md) has since changed this. Replicas still forgot, since anyone can create delegations and would otherwise fill their stores for ever. With the default parameters, in the simulator,
+[Bug 43](bugs/43-retired-key-works-again.md) has since changed this. Replicas still forgot, since anyone can create delegations and would otherwise fill their stores for ever. With the default parameters, in the simulator,
 a stolen key that retried every 5 s was `SAVED` again 804 s after the newer key's last publish: the retention of 780 s, and the sweep of every 30 s.
 Clients that have never seen the newer delegation then accept its records. By calculation, a rotation can make that 720 s, because the newer record is stored only
 for the epochs within its lifetime and the skew.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Scripts on real processes showed two faults of the fix of [bug 65](bug-65-address-assigned-late.md), which moved one socket to `udp_advertise`.
+Scripts on real processes showed two faults of the fix of [bug 65](bugs/65-address-assigned-late.md), which moved one socket to `udp_advertise`.
 
 | Host | Before | After |
 |---|---|---|

@@ -52,7 +52,7 @@ A proxied lookup adds a batch's wait and a round trip to the replicas: 408 and 1
 they lengthen the batch interval meanwhile. The wait falls only with fewer proxies, or with more than 300 attestations a second.
 
 **Open: lying proxies at this size.** With a further 10% of the floodfills in the mode `mixed`, the small variant with seed 3 fails 16,773 of 125,964 lookups, with 6,396 violations.
-All floodfills had the notice. After [bug 691's changes](bug-691-late-proxies.md), a variant with a warmup of 4 s and the same seed fails 8,958 of 125,905, with 3,901 violations; at half the size it fails none, with or without them.
+All floodfills had the notice. After [bug 691's changes](bugs/691-late-proxies.md), a variant with a warmup of 4 s and the same seed fails 8,958 of 125,905, with 3,901 violations; at half the size it fails none, with or without them.
 
 Counters show two steps. The key's closest group misses its quorum in most batches, so lookups need two proxies, and 38% of the results are unconfirmed. They take over 4 s, and 3,000 to 4,000 a second then fall back to the replicas, each of which
 receives up to 2,300 queries a second and stays saturated. Refusing is not enough at that rate. Only a share of a large crowd should fall back, but proxies can inflate its size, and so would deny the fallback to a small one.

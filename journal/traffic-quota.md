@@ -19,7 +19,7 @@ A rate limit does not fit a metered connection. The lowest, 16 KB/s, still allow
 
 `MonthlyQuotaTest` simulates a floodfill and a relay that reach their quotas: no call of theirs or of another router fails through the departure, both stay suspended after a crash, and both return.
 The suite `network-namespaces` exhausts a real relay's quota. In one run of 5 real floodfills, a SIGKILL moved the count from 188,266 to 266,377 bytes, the exhausted one left the table after 72 s, and none of 48 calls failed meanwhile.
-Nothing measures many floodfills that leave within minutes, which the limits on [joint opt-outs](bug-24-joint-opt-outs.md) govern.
+Nothing measures many floodfills that leave within minutes, which the limits on [joint opt-outs](bugs/24-joint-opt-outs.md) govern.
 
 ## Limits
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssueExtension.class)
 public @interface KnownIssue {
-    /** The bug's number in the README's known issues. */
+    /** The bug's number in docs/known-issues.md. */
     String bug();
 
     /** Text that the message of the expected {@link AssertionError} contains. */

@@ -25,6 +25,6 @@ final class KnownIssueExtension extends SaltedRunInterceptor {
             }
         }
         throw new AssertionError("the test of known issue " + issue.bug() + " passed in all " + maxRunCount
-                + " runs; if the bug is fixed, remove @KnownIssue and its row in README.md");
+                + " runs; if the bug is fixed, remove @KnownIssue and its row in docs/known-issues.md");
     }
 }

@@ -29,7 +29,7 @@ public final class ProxyRanking {
     /**
      * Returns the first {@code maxCount} proxies of the order for late lookups, whose first ranks may be hostile. It is a permutation of all
      * ranks that changes every period, so Sybils cannot keep its start. All clients share it: if each drew from all ranks, slow replicas
-     * would make lookups late, and the batches of so many proxies would keep them slow (journal/bug-691-late-proxies.md).
+     * would make lookups late, and the batches of so many proxies would keep them slow (journal/bugs/691-late-proxies.md).
      */
     public static List<Contact> findLateProxies(
             FloodfillTable table, RoutingKey routingKey, List<Contact> replicas, long wallMillis, int maxCount) {

@@ -13,7 +13,7 @@ import net.redwater.netdb.testbed.report.FindingKind;
 import net.redwater.netdb.testbed.report.Violation;
 import net.redwater.netdb.testbed.scenario.DiskState;
 
-/** Decides whether one violation has both the trigger and the effect that the README states for an open bug. */
+/** Decides whether one violation has both the trigger and the effect that docs/known-issues.md states for an open bug. */
 final class BugTriggers {
     private static final long OBSOLETE_TABLE_MILLIS = 120_000;
     private static final long MAX_POLL_INTERVAL_MILLIS = 25_000;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import net.redwater.netdb.testbed.report.Findings;
 import net.redwater.netdb.testbed.report.Violation;
 
-/** An open bug of the README's known issues that random scenarios meet. journal/unpinned-tests.md has the measured rates. */
+/** An open bug of docs/known-issues.md that random scenarios meet. journal/unpinned-tests.md has the measured rates. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum KnownBug {
     RESTORE_DROPS_MEMBERS("257", FaultPattern.ERASED_FOUNDERS, 0.024, BugTriggers::followsRestoreThatDropsMembers),

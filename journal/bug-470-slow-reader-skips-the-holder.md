@@ -1,22 +1,0 @@
-# Bug 470: a reader on a slow path gets a stale answer although a last relay reaches the holder (partly fixed)
-
-**Found by** a model tester, on router processes of 94b0f460. 61c2c3a4 has it too. It is the cost of [bug 340](bug-340-provisional-answers-fail-publishes.md), which the guarantees did not state.
-
-**How it showed.** As in [bug 341](bug-341-first-tunnel-skips-the-holder.md), 3 of 4 floodfills were restored and had no link to the holder. 11 of 108 lookups were stale and confirmed behind round trips of 1.2 to 1.6 s, and none of 144 at up to 0.8 s.
-
-**Cause.** A lookup asks the missing replica through one tunnel after another, and starts no attempt that would end after half of its timeout.
-
-**Failed attempt.** With the whole timeout as that limit, the test's lookup was still stale, and first publishes failed again as in bug 340. Sending the attempts together might fit, but is a new kind of hedge (O1), and was not built.
-Refusing the provisional read would fail lookups inside promise 1, where the missing replica has only crashed.
-
-**Fix.** A lookup with a provisional read [pipelines](pipelined-attempts.md) its attempts through all tunnels from the second on, and awaits those that it has sent. Only a lookup that a store follows keeps the limit of half of the timeout.
-
-| `ProvisionalAnswerTest.readerOnSlowLinksAsksTheLastHolderThroughEveryTunnel`, tunnels of 1.2 s | Salts that pass |
-|---|---|
-| Before | 1 of 8 |
-| The longer limit, and awaiting sent attempts | 1 of 3. Pipelining needed a response to an attempt that had asked all replicas, which came after 4.6 s. |
-| Pipelining from the second attempt too | 11 of 12 |
-
-**Still open.** In the failing run the pool had shrunk to 2 tunnels, neither of which reached the holder; why was not traced. By calculation, tunnels of over 2.7 s leave no time for a search.
-
-**Not traced.** On loopback, the same tester saw 1 of 6 readers, and 2 of 20 identities in another run, get stale answers for nearly every key. That fits pools in which no tunnel can ask the holder, but the paths were not inspected.

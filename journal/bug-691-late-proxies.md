@@ -1,79 +1,0 @@
-# Bug 691: late lookups kept a captured key's seniors saturated (partly fixed)
-
-## Problem
-
-[On 500 machines](where-the-time-goes.md#500-one-core-machines-b5e5a1d3), aged Sybils took a key of about 510 lookups a second. Three of its seniors were silent, so every read needed the other five, and
-the host of one had been only 2% idle before. Six hosts of that region's seniors dropped datagrams, two of them of silent ones, so what arrived saturated them, not what they sent.
-The failures came in two waves, 40 s apart.
-
-## Reproduction
-
-The exact placement was not simulated. Two scenarios keep its silent seniors and its key's rate. A pause of a fourth senior stands for the full host: without it, the variants with five
-live seniors and no general overload recovered within 15 s and failed at most 49 lookups. Temporary counters gave the queries per senior and the attempts by kind.
-
-| Scenario | Keeps | Lacks |
-|---|---|---|
-| `captured-hot-key.toml` | All 448 ranks of proxies, and 4,000 identities | The other keys of the region |
-| `captured-region.toml` | The lookups and publishes per floodfill | Half of the ranks. Its hosts are nearly full during the warmup too. |
-
-## Causes
-
-Three reactions to a late lookup added load to the replicas that had made it late.
-
-| Reaction | Load | Change |
-|---|---|---|
-| From 3 s it drew its proxies from all ranks, and each refusal of a replica doubled the range. | Replicas can slow a proxy only to one batch a second, and received up to 700 queries of all kinds a second, where they allow 300 attestations. | Late lookups share 16 proxies, from an order that changes every minute. Only proxies' refusals widen the range. |
-| Retries, or the end of refusals, looked like a [sudden crowd](sudden-crowds.md). The detector does not see refused queries. | 128 proxies, whose large batches neither back off nor are refused | Only first attempts count, against the key's busiest second of the last 30. |
-| From 4 s it asked 6 replicas to be its proxies. The limit of once in 30 s is per identity, and each of thousands asks less often than that. | 85 such queries a second, of about 6 datagrams each | A replica with a standing queue refuses. |
-
-A key may be reported as a crowd again after 30 s, which fits the two waves; the real run has no counter that proves it.
-
-## What each change gains
-
-Failed lookups of about 25,000, one run per cell, on `captured-hot-key.toml` with a record lifetime of 66 s. These seeds were used for tuning.
-
-| Variant | Seed 1 | Seed 2 |
-|---|---|---|
-| Before | 266 | 959 |
-| Shared late proxies alone | 127 | 981, with a false crowd |
-| The detector and the refusals' widening, with all ranks | | 744 |
-| Both | 7 | 439 |
-| **And loaded replicas refuse** | | **145** |
-| And they keep refusing for 1 s; not kept | | 138 |
-| And the fallback waits until 6 s once a proxy has attested; not kept | | 130; with both, 100 |
-| No fallback at all, which breaks promise 1 among faulty proxies | | 7 |
-
-As committed, with the changes switched off and on in one build:
-
-| Scenario | Seed | Failed lookups | Failed publishes | Violations | p99, ms |
-|---|---|---|---|---|---|
-| `captured-hot-key.toml` | 5 | 224 to 8 | 0 | 0 | 9,052 to 6,041 |
-| | 6 | 91 to 11 | 0 | 0 | 7,491 to 6,201 |
-| `captured-region.toml` | 2 | 957 to 296 | 100 to 39 | 59 to 9 | 10,002 to 7,491 |
-| | 5 | 48 to 9 | 2 to 0 | 2 to 2 | 5,529 to 4,612 |
-| | 6 | **294 to 285** | 48 to 36 | 1 to 0 | 7,671 to 7,270 |
-| `surge-skewed.toml` | 7 | 167,003 to 166,962 | 5,626 to 5,370 | 2 to 3 | 10,000 |
-| `hot-key-overload.toml` | 7 | 85 to 72 | 1 to 2 | 0 | 9,011 to 8,978 |
-
-`thin-uplinks.toml` and `unreliable-relays.toml` give identical results with seed 7. The switch of this table also covers [the change for dead witnesses](hot-key-tail.md#dead-witnesses).
-
-## The three suspects
-
-| Switched off | Result |
-|---|---|
-| Pipelined attempts | 256 failures instead of 296 on `captured-region.toml` with seed 2, and 1 instead of 12 in a variant without the pause. They were under a tenth of the retries, and are kept. |
-| The 5 probes that keep a captured key on its seniors | 17 failures instead of 12 in that variant, and a later recovery. **A wrong guess.** |
-| Pushes | Identical where no crowd is reported, and the second cause above elsewhere |
-
-## Cost
-
-Sybils that are seniors, and were ground for both orders, can now own a key's first ranks and its late proxies, for one minute per 5 bits of further work (calculated). Its lookups then rest on the fallback, whose
-capacity now ends at a standing queue. The choice of late proxies tells a last relay the client's minute.
-
-## What remains
-
-**The direct retries of the region's other keys.** A senior that usually gets 200 lookups a second gets about 1,000 while it is missing, because a weak read asks it through 4 tunnels (R6), and a failing lookup
-more often. A host without the reserve to receive those stays saturated for 5 to 10 s: seed 6 above. Fewer attempts without a read would remove at most a sixth of that load (calculated), and were not tried.
-`CapturedRegionTest.sybilsBesideSilentSeniorsFailNoLookup` is expected to fail.
-
-**Two attempts in turn for every cold key behind the Sybils,** which leaves the p99 near 1,200 ms on real machines. A client could see the cluster in its table and send both at once. That was not built, because it doubles the queries to the witnesses.
