@@ -146,9 +146,10 @@ final class CatchUp {
         lossSources.startCatchUp(startMillis, parameters.getMaxRetentionMillis());
     }
 
-    /** Returns whether the catch-up of this floodfill's lost disk has relied on the peer at {@code position}, which has reported a loss. */
-    boolean revokeSource(long position) {
-        return lossSources.revokePeer(position, clock.getMonotonicMillis() - suspendedMillis.getAsLong());
+    /** Returns whether the catch-up of this floodfill's lost disk has relied on the peer at {@code position}, which has reported a loss {@code restartAgeMillis} after its start. */
+    boolean revokeSource(long position, long restartAgeMillis) {
+        return lossSources.revokePeer(
+                position, restartAgeMillis, clock.getMonotonicMillis() - suspendedMillis.getAsLong());
     }
 
     void recordPublish(RoutingKey routingKey) {

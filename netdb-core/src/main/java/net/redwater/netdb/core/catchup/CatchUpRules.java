@@ -110,6 +110,18 @@ public final class CatchUpRules {
         return QuorumPolicy.isRead(groups, isStillReady);
     }
 
+    /**
+     * Returns whether a peer's loss may affect what a catch-up has copied from it. A proof concerns only the process that receives it,
+     * because every earlier one that was ready has written a higher counter. The restart age of a process never falls, so a lower one
+     * is that of a later process, however long the messages took.
+     *
+     * @param catchUpAgeMillis the peer's restart age in its latest message before the catch-up ended
+     * @param lossAgeMillis that in the message which reports the loss
+     */
+    static boolean mayLossAffectCatchUp(long catchUpAgeMillis, long lossAgeMillis) {
+        return lossAgeMillis >= catchUpAgeMillis;
+    }
+
     /** Returns whether over two thirds of a floodfill and its {@code peerCount} peers have restarted together. */
     static boolean isNetworkRestart(int peerCount, int restartedPeerCount) {
         return 3 * (restartedPeerCount + 1) > 2 * (peerCount + 1);

@@ -44,8 +44,8 @@ public final class DiskVerifier {
 
     private final Map<Long, PeerLoss> lossesByPosition = new BoundedMap<>(MAX_TOKEN_COUNT);
 
-    /** The latest loss count of a peer, and the monotonic time at which it was seen to change. */
-    private record PeerLoss(int count, long noticeMillis) {}
+    /** The loss count and the restart age in a peer's latest message, and the monotonic time at which the count was seen to change. */
+    private record PeerLoss(int count, long restartAgeMillis, long noticeMillis) {}
 
     private LongConsumer listener = peerPosition -> {};
     private LongConsumer peerLossListener = peerPosition -> {};
@@ -94,6 +94,12 @@ public final class DiskVerifier {
     long getPeerLossMillis(long peerPosition) {
         PeerLoss loss = lossesByPosition.get(peerPosition);
         return loss == null ? Long.MIN_VALUE : loss.noticeMillis;
+    }
+
+    /** Returns the restart age in the latest message of the peer at {@code peerPosition}, or 0 if there was none. */
+    long getPeerRestartAgeMillis(long peerPosition) {
+        PeerLoss loss = lossesByPosition.get(peerPosition);
+        return loss == null ? 0 : loss.restartAgeMillis;
     }
 
     long getStartMillis() {
@@ -182,7 +188,7 @@ public final class DiskVerifier {
     public void handleTokens(long peerPosition, WriteToken.Exchange tokens) {
         rememberToken(peerPosition, tokens.sender());
         handleOwnToken(peerPosition, tokens.receiver());
-        handleLossCount(peerPosition, tokens.lossCount());
+        handleLossCount(peerPosition, tokens.lossCount(), tokens.restartAgeMillis());
         Boolean isJointRestart =
                 !state.isFirstStart() && tokens.restartAgeMillis() <= getRestartAgeMillis() + JOINT_RESTART_MILLIS;
         if (!isJointRestart.equals(jointRestartsByPosition.put(peerPosition, isJointRestart))) {
@@ -191,11 +197,11 @@ public final class DiskVerifier {
     }
 
     /** A count of 0 is that of a new process, or of a delayed message. */
-    private void handleLossCount(long peerPosition, int count) {
+    private void handleLossCount(long peerPosition, int count, long restartAgeMillis) {
         PeerLoss previous = lossesByPosition.get(peerPosition);
         boolean isNewLoss = previous != null && count != previous.count && count != 0;
         long noticeMillis = isNewLoss ? environment.clock().getMonotonicMillis() : getPeerLossMillis(peerPosition);
-        lossesByPosition.put(peerPosition, new PeerLoss(count, noticeMillis));
+        lossesByPosition.put(peerPosition, new PeerLoss(count, restartAgeMillis, noticeMillis));
         if (isNewLoss) {
             peerLossListener.accept(peerPosition);
         }

@@ -3,7 +3,9 @@ package net.redwater.netdb.core.catchup;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import net.redwater.netdb.core.routing.ReplicaGroups;
 
 /**
@@ -13,7 +15,7 @@ import net.redwater.netdb.core.routing.ReplicaGroups;
 final class LossSources {
     private record Source(ReplicaGroups groups, Set<Long> readyPositions) {}
 
-    private record ClosedGap(List<Long> peerPositions, List<Source> sources) {}
+    private record ClosedGap(Map<Long, Long> restartAgeMillisByPosition, List<Source> sources) {}
 
     private final List<ClosedGap> closedGaps = new ArrayList<>();
 
@@ -32,21 +34,32 @@ final class LossSources {
     void recordClosedGap(Gap gap, GapEvaluator evaluator) {
         if (gap.startMillis() <= gapStartMillis) {
             closedGaps.add(new ClosedGap(
-                    gap.getAllPositions(),
+                    gap.getAllPositions().stream()
+                            .collect(Collectors.toMap(
+                                    position -> position, evaluator.diskVerifier()::getPeerRestartAgeMillis)),
                     gap.sources().stream()
                             .map(groups -> new Source(groups, new HashSet<>(evaluator.findReadyPositions(gap, groups))))
                             .toList()));
         }
     }
 
-    /** Stops counting the peer at {@code position}, and returns whether the catch-up must be repeated. */
-    boolean revokePeer(long position, long nowMillis) {
+    /**
+     * Stops counting the peer at {@code position}, which has reported a loss {@code restartAgeMillis} after its start, and returns
+     * whether the catch-up must be repeated.
+     */
+    boolean revokePeer(long position, long restartAgeMillis, long nowMillis) {
         if (nowMillis >= endMillis) {
             closedGaps.clear();
         }
-        closedGaps.forEach(gap -> gap.sources.forEach(source -> source.readyPositions.remove(position)));
-        return closedGaps.stream()
-                .filter(gap -> gap.peerPositions.contains(position))
+        List<ClosedGap> affectedGaps = closedGaps.stream()
+                .filter(gap -> {
+                    Long catchUpAgeMillis = gap.restartAgeMillisByPosition.get(position);
+                    return catchUpAgeMillis != null
+                            && CatchUpRules.mayLossAffectCatchUp(catchUpAgeMillis, restartAgeMillis);
+                })
+                .toList();
+        affectedGaps.forEach(gap -> gap.sources.forEach(source -> source.readyPositions.remove(position)));
+        return affectedGaps.stream()
                 .anyMatch(gap -> gap.sources.stream()
                         .noneMatch(source -> CatchUpRules.outlastsLossOfSource(
                                 source.groups, member -> source.readyPositions.contains(member.getPosition()))));

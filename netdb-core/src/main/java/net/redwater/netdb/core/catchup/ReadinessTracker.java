@@ -359,7 +359,7 @@ public final class ReadinessTracker {
 
     /** The disk becomes unusable at once, because the reply to the peer's request may carry this floodfill's coverage. */
     private void handlePeerLoss(long peerPosition) {
-        if (lossHandled && catchUp.revokeSource(peerPosition)) {
+        if (lossHandled && catchUp.revokeSource(peerPosition, diskVerifier.getPeerRestartAgeMillis(peerPosition))) {
             lossHandled = false;
             diskVerifier.recordRollback();
         }

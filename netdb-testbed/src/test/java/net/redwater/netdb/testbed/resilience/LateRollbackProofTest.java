@@ -113,6 +113,33 @@ class LateRollbackProofTest {
                 .doesNotContain(OperationResult.Status.NOT_FOUND);
     }
 
+    /** Each floodfill catches up from peers that are restored only afterwards (bug 930). */
+    @Test
+    void successiveRestoresRevokeNoCatchUp() {
+        Fixture fixture = new Fixture(1);
+        fixture.network.advanceTime(10_000);
+        List<Integer> backupIds =
+                fixture.floodfills.stream().map(SimulatedRouter::createBackup).toList();
+        for (int index = 0; index < 12; index++) {
+            DirectoryAssertions.assertSaved(
+                    fixture.host, fixture.network.createService(), fixture.network.createRecord());
+        }
+        fixture.network.advanceTime(45_000);
+
+        for (int index = 0; index < FOUNDER_COUNT; index++) {
+            fixture.restoreBackups(fixture.floodfills.subList(index, index + 1), backupIds.subList(index, index + 1));
+            fixture.network.advanceTime(10_000);
+        }
+
+        // A proof that arrives after the gaps of the restart have opened starts a second catch-up.
+        assertThat(fixture.floodfills)
+                .extracting(router -> router.getMetrics()
+                        .getCounter("floodfill_catch_ups", "")
+                        .getValue())
+                .as("catch-ups of each floodfill")
+                .allMatch(catchUpCount -> catchUpCount == 1 || catchUpCount == 2);
+    }
+
     @Test
     @KnownIssue(bug = "257", failure = "table after the restore")
     void volunteerStaysListedAfterARestoreToBeforeItsAdmission() {
