@@ -260,6 +260,29 @@ The rest of a machine's time is 2% of disk waits and 3 to 7% of stolen time, whi
 - **The repair works, but late.** Failed publishes fell from about 30 a second to 1 by 215 s after the crash, and failed lookups from 105 to 30 by 245 s. We did not trace the rest; nobody repairs missing keys. **47 services lapsed** before their repair.
 - 65 failed or late calls were violations, and 140,877 were excused, 110,337 of them by overload.
 
+### `million-services.toml`, `37ecd30c`
+
+One run on the same machines, which were held for 294 core-hours in all. A first start was aborted in its setup, to include the [catch-up of only the gained keys](store-capacity.md). No answer was wrong, and no service lapsed.
+A million services took 2,500 publishes a second. Their setup ended on half of the hosts at 249 s, on 90% at 254 s and on the last at 276 s; 1,247 of its 1.3 million publishes failed, 1,013 of them on one host.
+
+| From s | Phase | Successes: p50; p99 | Times the limit of 674 ms | Echoes' p99 | Failed lookups; publishes | Datagrams per success | Median machine: computing; kernel; idle, percent |
+|---|---|---|---|---|---|---|---|
+| 0 | Peak | 553; **1,360** | 2.02 | 1,463 | 63 of 2.8 million; 0.14% | 33.5 | 25; 28; 34 |
+| 70 | A tenth has crashed | 606; **2,425** | 3.60 | 2,228 | 0.054%; 2.2% | 40.9 | 31; 30; 29 |
+
+| Mean ms | Peak: median | Peak: slowest 1% | After the crash: slowest 1%, with failures |
+|---|---|---|---|
+| Link delay | 372 | 383 | 372 |
+| The real network, queues and late timers | 62 | 532 | 857 |
+| Further attempts after a response; after silence | 0 | 236; 450 | 1,187; 839 |
+| The wait for the quorum, the last relay's timeout and cell repair | 104 | 176 | 381 |
+| Sum, with smaller parts | 553 | 1,849 | 3,962 |
+
+- **The services cost 15% more datagrams than 150,000 do, and that fills the worst machines.** The p99 was 905 to 1,100 ms for the first 14 s, and then followed the echoes'. One host ran timers up to 3 s late, and had 42% of the failed lookups.
+- The crash was worse than with 150,000 services: about 5 s of p99 for 10 s, and over 2.4 s for 50 s. By the end of the run, 170 s after it, the repair of keys had barely begun.
+- A publish had a median of 1,602 ms, and a p99 of 3.3 to 4.0 s in the first 50 s.
+- 1,739 failed or late calls were violations, 1,479 of them publishes; 13,235 were excused. The busiest floodfill sent 409 KB/s. None was evicted, in 94,147 audits.
+
 ## 500 one-core machines again
 
 **Question.** Does the partial fix of bug 691 end the overload that the aged Sybils caused? The simulator reproduces it only with an injected pause, and not with that placement.
