@@ -74,3 +74,20 @@ An idle network of 100 floodfills and 40 relays sends 5.66 instead of 5.43 datag
 - The audit of a reported member stores a record, but a survey does not. So a floodfill that refuses stores, and gets its records by reconciliation, is never suspected.
 - Floodfills that remove a member first list it again if two polls precede the others' removal. In `silent-20.toml` that undid 5% of the removals.
 - No eviction has run on real processes. On real machines, `redwater-limits.toml` sent 127,813 audit queries, of which 341 failed, and evicted no honest or evasive floodfill.
+
+## All steps of an eviction
+
+In a table of over 16, floodfills **audit** each other with ordinary lookups and stores, each request through a new tunnel (R20). They count toward the budget,
+and an overloaded or degraded floodfill sends none.
+
+| Step | Rule |
+|---|---|
+| Survey | About every 2 minutes, a floodfill looks up a random record of its store, or a random key, at the closest group and the witnesses. It suspects those that fail, and those that gossip names. |
+| Audit | It repeats a query until the suspect passes: a lookup of a random key in its range, and then, if it was reported, the claim, the record and the lookup of a new service. Each success discards all failures. |
+| Count a failure | Only if 3 of 4 random floodfills pass in the same request, none of them is `BUSY`, and the suspect then answers a probe. After 2 failures it is gossiped; after 8 if overloaded, or 32 if not ready. |
+| Convict | After failures through 8 distinct last relays, or 4 among over 100 voters. If the suspect or a relay has claimed overload, they must number 32 and span 10 minutes; if it was not ready or has restarted, the longest retention more. The floodfill stops vouching, and sends `NOTIFY_CONVICTION` with each failure. |
+| Notice | From 60 s after a notice, the member serves only while a third [vouch](../docs/protocol/membership.md#agreement) for it, until a count that began after the latest notice succeeds. |
+| Prepare and remove | As for any [removal](../docs/protocol/membership.md#agreement), 60 s after the first notice and 2 more failures, with `CHECK_EVICTION`. Prepared and silent members stay under a third. A refused eviction blocks nothing. |
+| Return | The key is refused for an hour, and its age for 2 days. So it starts a new probation, and its health says why. |
+
+The [threat model](../docs/threat-model.md#floodfills-that-do-not-serve) has the limits.

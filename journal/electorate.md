@@ -99,3 +99,7 @@ Founders with a recovery are exempt, so that it takes effect at once. Founders w
 
 **Bug 702, open and not traced.** In a grown network whose partition has under a third of the members but a third of the voters, the checker reported 502 violations of promise 3 and 18 of the save quorum, although no poll
 showed a removal. `RemovalEstimator.massOutages` counts members, so it probably assumes a removal that the voters block. `scenarios/voter-third.toml` reproduces it.
+
+## Rare limits
+
+- A floodfill without stored cutoffs takes those of the last two promotions. They differ from the others' if removals have been blocked for longer.

@@ -47,3 +47,29 @@ In that case the erased founders could copy from the floodfills that a minority 
 The 625 retired-key seeds from 80,000 to 99,999 had 16 failures before and none after; the changes were made on some of them. That run went
 on by mistake to about seed 155,000, because `--count` counts only the scenarios of `--pattern`. So this pattern's seeds below 160,000 are no longer
 unseen. Three of those 1,700 failed; [polls-during-changes.md](polls-during-changes.md) has their causes.
+
+## All rules for erased founders
+
+- A founder whose roster has no later member, once it has polled the seeds and the founders, restores any authentic backup, unless the last later member has left since,
+  or a recovery removes all of its later members.
+  It stops answering, collects newer backups for 5 s, polls the members of the newest, and catches up as after a lost disk.
+- A founder stores the time of its latest backup, so a later one from before its start proves a restore. It restores that backup if the members that its roster lacks make a [split](../docs/protocol/membership.md#splits) in it,
+  and its roster has gained none since the start.
+- An erased volunteer restores a roster that lists it, if the seeds have voted *erased* for it for 5 s. The founders' polls then count its vote.
+- Erased founders confirm the founders' roster to each other only if no backup has arrived within 5 s of their start.
+- A founder that restarts without later members, and has had no recovery, votes *awaits backups* for those 5 s. A new router ignores such votes.
+- The range in a kept `records.db` gives a lower bound of the lost table's size. If the later members of such a table would make a [split](../docs/protocol/membership.md#splits), the founder takes no table from erased votes,
+  and discards a stored roster of founders. That does not apply if it has seen them leave, or if a recovery whose survivors are all founders is no older than its newest record, less the clock skew.
+  Volunteers that have lost their rosters say so with `REPORT_ROSTER_LOSS` after each failed poll, and do not count toward that split. The bound is exact up to 9 members, and grows by about 8 with each doubling of the table.
+- A member ignores a founder's vote for the founders' roster while it holds that founder's backup.
+- A founder that has seen the last later member leave votes *later members left*. One that has lost its disk learns of it from a poll in which most voters, and at least 2 of 5 or 3 of 15, are such
+  fresh founders. Only their votes for the founders' roster count after a restore.
+- A router that remembers no later member votes *only founders*. Another ignores that vote if the later members of its table would make a [split](../docs/protocol/membership.md#splits). If most votes of a poll are such,
+  it also refuses every grown roster that lacks so many of them, until a poll succeeds or it restarts.
+- After a recovery whose survivors are all founders, it votes *recovered* with the recovery's time instead, and only the later members that were established after that time count toward the split.
+  The backups up to that time are obsolete. A founder whose roster loses its last later member by a recovery has seen it leave. Both hold after the recovery is taken out of the network file.
+
+## Rare limits
+
+- A former member can make founders that were erased together restore an old roster, if no newer backup arrives. If most of its members have left, the operators must declare a recovery.
+- False reports of lost rosters make founders that keep only `records.db` form a network, as if they had lost that too.

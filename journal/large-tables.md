@@ -132,3 +132,39 @@ The counters showed 2.8 million queries for counts, and a trace of three floodfi
 | Half of the removals complete, in the time of the run | 249 s | 234 s |
 
 Heartbeats that carry the gossip would save 0.6 million queries but no datagram, since the gossip still needs a pull, so that was not built.
+
+## Schedule of probes and counts
+
+A floodfill that finds a member silent or opted out gossips a removal time at least 60 s ahead, and the earliest one wins, unless its sender's time is over 10 s behind. Each
+floodfill [prepares](../docs/protocol/membership.md#agreement) the removal then if it has failed 3 of its own probes over 30 s, or 2 in a table of over 100, the last sent within 4.5 s. Failures count together only within the **probe gap**: 60 s, and in such a table 1 s more per 11 members. An overloaded floodfill counts a failure only once a later probe has been answered. One reply or `BUSY` clears a
+suspect. So do 2 of 5 other floodfills, and half of those that reply, if they reach it.
+
+A report is **corroborated** once none of those 5 reaches the member either. Only then does every floodfill probe it, so a member
+that is slow or lacks some links draws few probes (O4). A floodfill whose own latest probes fail acts on any report, which finds a
+partition sooner. Repeated probes are 4 s apart, up to 40 s with many suspects, and at most 25 a second from all floodfills together, or 1 per 40 s from each. Among over 44 suspects in a table of over 100, the final probe replaces a second one that would be 30 s or more after the first, as it always is from 750 members on. A return between
+two probes can go undetected, so that two short outages cause a removal.
+
+A member that returns during the final probes can be removed by some floodfills only. So a floodfill probes the members again 5 s after
+it has removed them, or 4 of over 32. A reply counts as the first of the [two polls](../docs/protocol/membership.md#polls) that undo the removal, and the second follows at once.
+
+If the floodfills' median time jumps by over 10 s, or this floodfill resumes from a suspend, every removal delay starts again.
+
+The **census** is a floodfill's random probes of the last minute: one a second, and 13 while a proof is about to expire. In a table of over 100 it must prove
+a third, or the floodfill is cut off, and half, or its [majority lease](../docs/protocol/membership.md#splits) is not renewed. A proof dates from its oldest probe, and silence
+before it cuts no one off. The census omits suspects, except from when they are over two thirds, or one answers a cut-off floodfill, until under 12 of 16 probes are answered.
+
+| Table | Prepared removals are counted | A member that does not confirm |
+|---|---|---|
+| Up to 100 | At once | Is asked 5 more times, 0.5 s apart |
+| Up to 300 | 10 s later | Is asked every 3 s, for 6 s and 1 s per 22 silent members, and then replaced. A first count ends at 3 times the smallest proof, and only a second one refuses. |
+| Larger | 10 s later, at multiples of 30 s; in each slot if 0.5% of the table are due | The same |
+
+A count covers the first 100 due members by position, at once if there are so many, while the next 100 get their final probes. First counts run one at a time, and so do repeated ones.
+While members fall silent at a quarter of the budget's rate, all removals wait, for at most a third of the probe gap and half of the time. The **count timeout** is 0.1 s per member of the table, from 10 to 120 s.
+
+## Limits of large tables
+
+- In a table of over 100, a member that returns just after its removal was prepared may neither serve nor be removed for up to 140 s. A split is detected later by the time
+  that finding the silent members takes, and one that members bridge only by the second count. Its start is dated back by the former.
+- A large loss costs each floodfill two probes per member, and a count per 100, so its removal takes minutes ([measurements](large-tables.md)).
+- A side with little more than a third of thousands of floodfills is cut off until it has found the others silent.

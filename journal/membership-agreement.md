@@ -97,3 +97,8 @@ The hazard was found by reasoning, not in a run. A returned floodfill learns tha
 (`LocalRoster.isRemovalPossible`), and refuses stores if its entry is disputed. That relies on the removal staying visible until then. If the
 removers restore the entry after 2 s, the poll can miss the dispute, while a router that polled in those 2 s reads in the table without
 the entry. Saves would then count a floodfill that this reader has removed (R8). A fix must keep the removal visible for that poll, also when it is slow or repeated.
+
+## Rare limits
+
+- If a third of the floodfills fail just before a removal, the others have prepared it and cannot learn its outcome. The member then does not serve until those return or are removed.
+- A returned member has not prepared its own removal. If a floodfill bridges a partition, that member alone can remove a side that serves, until two polls undo it.

@@ -70,3 +70,41 @@ A dial-back proves reachability only from a peer to which the router has not sen
 did not. Waiting out the mappings at every start would keep public routers from relaying for 5 minutes. Having dialers remember their
 peers would saturate a floodfill's filter. So the router stores its result, and for 5 minutes a dial-back can only confirm it. A
 restart with an empty disk stays undetectable, and is tested again after 5 minutes.
+
+## Rules and values of polls
+
+A router polls 5 random floodfills every 20 to 25 s, and adopts each change that most voters have. It asks 15 of the [electorate](../docs/protocol/membership.md#electorate) while saves or acknowledgments wait for the poll,
+and then gives silent peers 0.9 s at first instead of 2 s. It also asks 15 after a failure,
+in an early poll, and about a large change or one to its own entry; other contested changes take two polls. Every fourth failed attempt first asks 15 of the whole table, whose roster names the electorate to ask. A poll needs votes from most of its
+sample or, of 15, three fresh ones. Votes that say *cut off* do not count. Nor do stale votes for the founders' roster, once the router's
+own has changed: a floodfill with an erased disk starts from it. Until its first poll succeeds, that floodfill votes *erased*: it counts toward
+the majority of the sample, but abstains if 3 voters have a roster, or 2 of up to 5. Otherwise such votes give a first table only to a [founder](../docs/protocol/membership.md#erased-founders). A last relay that lacks a target polls early, as does a candidate whose listing is due.
+
+A vote for an entry with other times also counts for the removal of the former entry, and one for a new entry also for that entry without its extension fields. A floodfill edits its own roster, so it adopts only the
+changes of two polls in a row, except for its own entry, a listing that is due, and the polls after a [long silence](../docs/protocol/directory.md#store). The second poll follows at once if the first
+removes established members that are a sixth of the roster, and at least 4.
+
+Stale votes are ignored if at least 2, and over a third of all, are fresh, and those outnumber the stale votes that say [degraded](../docs/protocol/membership.md#splits). If they do not, and the votes
+differ, the poll fails on a router that its roster lacks. Any other poll of 15 in which a fresh vote differs from another counted vote is repeated up to twice, unless most peers are overloaded.
+
+Removed floodfills that return together can be most of a sample, or of an old table. So a poll that fresh votes do not decide has these rules, except for a new router:
+
+| The result | Rule |
+|---|---|
+| Lists this router | It counts only if a third of the table list this floodfill too, itself included. Only voters that stay in the roster and list each other count here. Unless those are a third, or 12, it asks the members with `CHECK_LISTING`. In a table of up to 100 it asks about every member, and needs a third also of the table without those that no third lists. |
+| Lacks this router | The router votes *stale*. If it has no current table and the change is large, it adopts the roster without confirming it, and polls again. |
+
+A floodfill admits and removes members only within 120 s of a successful poll.
+
+The downloads of a poll end after 2 s if it has asked 5 peers, and otherwise after 8 s, which doubles with each poll that fails for it. A new router allows 512 s.
+
+A new router polls the seeds and needs most of them. Failing that it needs 3 fresh votes (2 among up to 5): first of the founders, and then of seeds, if they are most of the replies.
+If most peers of that poll were silent, it polls the seeds again, at intervals that double up to 4 minutes, until most of them vote. Their table then replaces one that differs by over 5%. It takes one page from a voter, and the others from the
+floodfills which that page lists. If the seeds are silent, `BUSY` or *overloaded*, it sends only single queries, with a backoff,
+until one has capacity. A router that has a table takes only fresh votes from seeds.
+
+If a poll has too few votes, and a voter's delta has another address for a silent peer, the next poll of 15 asks that peer there. So a router follows a move of all floodfills but one.
+
+A router is **isolated** while most peers of its latest poll of 15 were silent. It then admits and removes no one, and queries a
+silent or cut-off peer twice a second, so that it polls as soon as one recovers, and again 4.5 to 10 s later, when any removal for that silence has happened. `BUSY` is a reply, and silence proves nothing to a router
+that was itself paused or overloaded.

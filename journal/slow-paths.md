@@ -65,3 +65,22 @@ hostile floodfill that keeps asking for catch-ups can prolong that. Publishers w
 
 `IsolationTest.plainRouterBacksOffWhileMostRepliesAreTooLate` expected 1 to 10 queries a second at a delay of 1.7 to 3.5 s, where polls
 used to fail. It keeps those limits at 12.7 to 14.5 s, where they still do. At the old delay, a new test expects a working router and 10 to 20 queries a minute.
+
+## The estimate, and the behavior at each delay
+
+The **path delay** is the shortest round trip of a router's latest direct queries, if that exceeds 500 ms. Replies count for up to
+30 s, also after their request has timed out. Any faster reply lowers the delay at once. It rises after 4 slower replies in a row,
+which must arrive over 250 ms, so a pause does not raise it. It is forgotten after 45 s without a reply. Lookups do not affect it (R12).
+
+Every direct request adds 9/8 of the delay to its timeout, at most 10 s, and twice if it has an attachment to pull or an upload.
+Polls start earlier by as much, so the table stays `WRITABLE`.
+
+| Path delay | Behavior |
+|---|---|
+| Up to about 8.5 s | Lookups and publishes work. A router that starts needs about 6 round trips until it is healthy. |
+| From 1 s | A call that times out is `UNAVAILABLE` with "this router's network latency is too high" and the delay. |
+| From about 2.5 s | A save needs replicas that have served no catch-up for 10 s ([directory](../docs/protocol/directory.md)). |
+| From 8.5 s to 30 s | Status and health report the latency as a problem. |
+| Over 30 s | The router cannot tell the delay from an outage. |
+
+The other floodfills remove one whose round trips exceed their 2 s, because lookups cannot wait for it. It still works as a client.
