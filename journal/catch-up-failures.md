@@ -59,3 +59,10 @@ waited 3 s for the dead peers. Such a poll now leaves the timeout and the choice
 | `33516af`, before that change | 7.1 s | 11.3 s | 2 |
 | `644aa2d`, with it | 7.1 s | 10.4 s | 4 |
 | **Such a poll is no timeout** | 5.5 s | 8.9 s | 0 |
+
+## Repetition of sessions
+
+A key that a session skipped stays in its gap. Sessions repeat with a backoff from 0.5 to 30 s, which a refused lookup shortens to 1 s.
+Once a restart's gap has closed without a read of ready replicas, or after a restart of the network, there is no backoff for any peer until its first session succeeds, since it may show a rollback.
+A peer to which the query gives a larger range than its own table does polls early.
+The floodfill is not healthy while a gap is in its current range.

@@ -333,3 +333,20 @@ A claim and its store are an atomic read-modify-write, on which [rule T13](activ
 - Clients' version memory, proxies, `BUSY`, the encoding of readers, and several calls in progress on one router.
 - A process that is resumed twice from one memory snapshot, which has the same term twice.
 - Progress while hosts compete, and the number of datagrams.
+
+## A host's schedule and requests
+
+The host holds its term for one lifetime after the claim or its last saved record, and until it is shown a higher one. It then claims again. From a call's second conflict on, it waits for the next multiple of a **slot** on the service's clock: the power of two above 1.25 times the milliseconds that its last claim took, at most 2,048. From the fourth on, it skips a slot half of the time.
+A term also ends at a random age, of at least 6 lifetimes and 66 on average, since its number is a time. A restarted host continues the term of its last saved record, but claims before a change of readers or a withdrawal.
+A host also claims after replicas in [gaps](../docs/protocol/directory.md#catch-up) have refused its store, or when removals have left its last save without a read; if they have taken 5 seats, it claims in place of a lookup.
+
+| Call | Requests |
+|---|---|
+| The holder publishes a public record, withdraws, or renews or narrows unchanged plaintext | Store |
+| The holder has new plaintext for a private service, or widens the readers; a standby publishes | Lookup, store |
+| Another host publishes, or the master key withdraws | Claim, store |
+| The same, if the call may be rejected and its claim would raise the generation; a takeover; a list that the host knows to be too wide | Lookup, claim, store |
+
+All of them go through the service's own tunnels, and share one deadline, 9.3 s after the call. Calls sign in their order, and a lookup or a claim serves all that were waiting at its start.
+The store after a claim solves for the claim's proof of work at once, and its backoff averages at most 800 ms.
+Of restricted records with one list that are ready together, only the last is signed. For its first 2 s, a call waits for the results of earlier calls with other keys of the service.

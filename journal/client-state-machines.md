@@ -35,3 +35,42 @@ Simulator, one seed: `peak.toml` scaled to 800 routers, 100 floodfills and 1,200
 
 The budget alone does not survive an overload. With the pacer deleted and no limit at the origin yet, `ProcessorOverloadTest` failed
 1,593 of 8,000 lookups, where it allows 160.
+
+## Schedule of attempts
+
+The weaker quorums wait so that no single last relay chooses the replies. A lookup with provisional answers from f + 1 of a group waits until all
+replicas have answered, or it has awaited the missing ones through every tunnel. An attempt that ended at its quorum does not count for that. The lookup makes no such
+attempt that would end after its timeout, or after half of it if a store follows. That before a claim or a withdrawal stops this wait after 2 s, and the one that checks a registration's new key omits it. Without a quorum, the result is `BUSY` if a replica or
+a relay was, `REJECTED` if 3 seniors gave the same reason, and else `UNAVAILABLE`. The timeout is 9.3 s from the call, and up to 1 s less on a
+saturated event loop, where a garbage collection can take that long.
+
+An operation sends each attempt with a [permit](../docs/protocol/overload.md#origins), through the tunnel that has the fewest relays in common with
+its earlier ones. The next attempt follows only when the latest has ended (O1):
+
+| The latest attempt has | The next leaves |
+|---|---|
+| A response with new replies | At once |
+| A response without any, or a refusal | After a backoff, or the replicas' `retry_after` |
+| The same, but 4 tunnels have responded, and only silent replicas keep a lookup from a read | Once, shortly before the timeout |
+| No response, but an earlier one has brought a direct lookup its first replies, and the router has slack | At once |
+| No response by the fan-out's timeout, which only relays can cause | At once, through an unused tunnel if there is one |
+| No response to a store or from proxies in the usual time, and the pool has withdrawn the tunnel | The same |
+| No response, it is the first of a direct lookup, the pool has withdrawn the tunnel, and the identity's window is not congested | The same |
+| An earlier attempt was lost, and the pool has replaced the tunnel | The same |
+
+A publisher's backoff grows over the automatic retries of a hosted record, and each call of the application resets it.
+
+The exception is a **hedge**, which is sent while the latest attempt is in flight: when the pool has withdrawn its tunnel, after
+an earlier one was lost, or when the first attempt of a store or of a host's lookup, or a request to proxies is later than usual. An identity may hedge 3% of its operations, with a burst of 2, or of 20 after
+a loss. A hedge that is answered first does not count. There is none after a refusal, or while the router has no slack, with one exception:
+under congestion, an identity's latest 8 lookups may hedge once per round trip in the second half of their time.
+
+Once 3 seniors are silent, or a read is provisional, a lookup with slack **pipelines** its attempts through the remaining tunnels: it sends them together, as hedges, and each awaits all missing replicas.
+Their responses count in the order of sending, so no last relay gains from being fast.
+
+The first request asks for the confirmed quorum and one attachment. A retry asks every replica whose answer is missing, and no longer
+waits for a closest group or for witnesses that have failed. While 3 seniors claim a version that the client lacks, every second attempt asks
+seniors only, so that others' attachments cannot displace theirs.
+
+A replica that was [pulled](../docs/protocol/exchange.md#request-and-response) and is still missing has not delivered the record. While another replica claims
+the record, retries through the same tunnel leave it out. Other tunnels still ask it, because its last relay may lie, but fetch one more attachment for it.

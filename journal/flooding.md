@@ -19,3 +19,12 @@ The variants are in the commit "Add switches that compare ways of flooding", whi
 That choice counted only bytes. On machines whose cost is per datagram we [later](publish-cost.md) began to push a first
 flood that fits its query, and stopped retries from making several replicas flood. A record of 1 KB is still offered. The same
 test now gives 1.376; we did not trace the increase.
+
+## Choice of the delivery
+
+A last relay whose uplink has room sends the record to every replica [itself](../docs/protocol/exchange.md#the-fan-out), and flags its queries,
+which then count as delivery 2. Otherwise an attempt uploads to one replica at a time. After an insufficient response it
+uploads to all, unless it carries a proof of work or a senior is busy. A replica that takes many stores without flooding them
+samples whether its peers hold them, and charges their senders for the copies that reconciliation will need.
+A flood is one fan-out of 1.5 s; [reconciliation](../docs/protocol/directory.md#reconciliation) repairs what it misses. A `FLOOD`
+whose [sender](../docs/protocol/exchange.md#senders) is no floodfill gets `NOT_READY`.

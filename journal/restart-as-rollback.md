@@ -64,3 +64,21 @@ and the first rule above in place of the last.
 Both runs are dominated by saturated processors, and in neither does a key stay unavailable. The catch-up needs a second session with
 each peer, because the first precedes the 3 s for which a lost acknowledgment may still count. A floodfill answers 3 to 5 s after its
 start, where it took 1 to 3 s.
+
+## Schedule of announcements and proofs
+
+| When | The floodfill sends `WRITE_COUNT` to | And waits for |
+|---|---|---|
+| Before it acknowledges a publisher's store | 2 observers. It prefers those that have answered lately, and then those that are no replicas of the key. | The first reply. After 150 ms without one, it sends the token to 2 more observers and acknowledges. |
+| At a restart, with a token of zeros | All observers | Every reply, or 1 s. Until then it tells no peer that its disk was kept. |
+
+One announcement serves all stores that wait. After a burst of 4, announcements are 250 ms apart, and the records of one share its commit.
+A restarted floodfill raises no counter before its first gap closes, so the routers' records that it acknowledges until then are not announced.
+
+A peer that was restored to before a floodfill's admission does not ask it for its token. It checks the token in a `RECONCILE`, and replies `NOT_READY`. So the floodfill starts further sessions:
+
+| When | With | Range |
+|---|---|---|
+| The reply to a probe shows that a peer has started since it was last sent its token | That peer | Empty |
+| A peer whose token it remembers begins to reply `NOT_READY` | Every peer that does not refuse, and was sent no token in the last second | Empty |
+| It finds itself removed | Every peer; silent ones again after 5 s, doubling for 11 minutes | Its last; then empty |

@@ -59,3 +59,11 @@ Publishes are slow after the crash: the p99 of the whole run is 5.5 s in the sec
 
 The host's process took 0.9 cores in the setup and 0.8 at the peak, with 0.5 GB of live heap. With 2.08 million synthetic publishes, the hosts' files have 62 MiB in all, `merge-publishes` takes 11 s, and
 `check-host` 65 s of CPU time and 1.9 GB before its own lookups. A simulation needs far more, since every replica holds its own copy: 150,000 services filled an old generation of 6 GB.
+
+## Admission and repetition in reconciliation
+
+The requester ignores the records of another network, and skips future-dated ones. Above 75% of its [limits](../docs/protocol/overload.md#store-limits) it takes a new key or a larger record only once 3 peers
+have listed it (f + 1 in a small network), and above 90% only in a catch-up or once those peers make a save.
+
+A request is repeated every 1.5 s while its earlier attempt waits for 3 s. The session fails after 2 attempts, or 6 once the peer has
+replied in it, and if the log ID changes between a listing and its fetch. Sessions also run while the table is unconfirmed.
