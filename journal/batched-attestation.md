@@ -90,3 +90,79 @@ new clients only, or arriving in one step, was not measured.
 8 floodfills have no proxies and shed nothing, so the only difference that we found is the number of random values drawn.
 It passes since `ff0ae7b`, which remembers no hot keys in such a network, but its margin probably depends on the seed.
 [The cause](overload-admission.md#retries-fetched-records-for-nothing) was found later.
+
+## Rates and policy of replicas, proxies and clients
+
+Each rate of a floodfill is the lower of two limits. That of the processor is fixed, and suits a small machine.
+
+| Rate | Of the bandwidth | At most, per second | Per second at 128 KB/s |
+|---|---|---|---|
+| Direct lookups of one key | 25% | 250 | 182 |
+| Attestations, all keys | 40% | 300 | 290 |
+| Lookups planned for each proxy | 50% | 125 | 40 with a 700-byte record |
+| Lookups admitted as a proxy, all keys | 70% | 600 | 55 with that record, 98 without |
+
+A replica treats `ATTEST` as it does `LOOKUP` (R7), and signs the answer. It refuses a [sender](../docs/protocol/exchange.md#senders) that is no floodfill. It is
+**congested** for 1 s after its uplink queued more than 50 ms or its processor was under pressure, if its table has at least 48 floodfills.
+
+| Quantity | Rule |
+|---|---|
+| A key's rate | The direct lookups of the last second, plus those that proxies report, each proxy's up to the direct rate. It falls by at most a quarter a second. |
+| Load `n` | The key's rate over the direct rate, times 4 while congested. |
+| Referral | None up to `n = 1`. Above, `1 - 1/n²` of the lookups, over as many proxies as that share needs at the planned rate. While congested, direct lookups count 3 times toward the proxies. Every answer and attestation carries it. It names no proxy. |
+| Interval | The longer of two: the time for one attestation per planned proxy; and half the time by which its attestations are ahead of their rate, plus 4 times the queue of its uplink or processor. |
+| Shedding | While congested, it refuses `LOOKUP` of a key whose direct lookups of the last 200 ms exceed twice the direct rate, with a `BUSY` datagram that has the hot-key flag. |
+
+- A query joins the key's next batch, never one that has been sent. A batch has at most 256 queries.
+- The first batch of a key waits for a time that grows with the proxy's own [rank](../docs/protocol/attestation.md#the-client): none up to rank 64, and 1 s at
+  rank 448. So the proxies of a sudden crowd do not all ask at once.
+- A batch goes to the 5 closest and 2 witnesses whose intervals end first, as soon as they have ended, and at most 1 s
+  after its first query. A replica that missed its last batch ranks 300 ms later. Up to 2 more of the closest and 1 more
+  witness are asked if their intervals are under 1 s and three quarters over. The other replicas are spares. A timeout or
+  `BUSY` doubles a replica's interval.
+- A batch waits 1 s for its attestations. From 16 queries it waits 2 s, and has the [priority](../docs/protocol/overload.md) of upkeep.
+- An attestation is valid if its signature is, and the proxy holds an authentic record at least as new. If the quorums have replied, but invalid or
+  uncounted replies, or times over half the skew from the floodfills' median, leave them short, the proxy asks all other replicas once more. If only juniors have refused, it asks the other seniors.
+  It then answers with the read
+  quorums, or else with a read quorum of the seniors, or else with all that it has.
+- After a batch that had only the seniors' quorum, batches go to the seniors, until the closest group passes the probes of 5 consecutive batches.
+  Failed probes back off from 1 to 30 s. A `BUSY` datagram is no failure while 5 seniors
+  have an interval of 1 s.
+- After a batch that had only the closest group's quorum and 3 or 4 seniors, batches await those, until a probe reaches another senior. These probes back off from 1 to 4 s.
+- After a batch that misses the quorums that it waits for, the next waits for a backoff of 0.75 to 6 s, or for 16 queries since that batch. A query that waits
+  for 1 s gets an answer without attestations. So the proxies of late lookups cannot keep the replicas saturated.
+- Batches of fewer than 3 queries are limited to 5 a second over all keys, with a burst of 10. The others wait to grow,
+  and fail after 1 s. So queries for cold keys cannot be amplified.
+- A query counts at its chance of a pull, and at least half. Until the first attestation the record is taken as 1,000 bytes.
+  Queries beyond the admitted rate get `BUSY`.
+- Answers leave in order, each when the uplink has queued at most 20 ms, so the floodfill's other traffic goes first. The time
+  that this costs is deducted from the admitted rate. An answer is dropped 3 s after its query.
+- It keeps 128 keys, evicting the least recently queried, and 8,192 pending queries.
+
+A replica **refers** by a hot referral or by shedding the key. A key becomes hot for an
+identity when 3 replicas refer, among them a senior. If the attempt has failed, one senior suffices, or any replica while no senior answers.
+Saturated replicas get no referral out. So a key is also assumed hot if at most 2 replicas reply, the table has at least 48
+floodfills, and the identity has no [backlog](../docs/protocol/overload.md#origins).
+
+The identity's referral is the median of at least 3 answers or attestations, kept within the range of the seniors' values.
+Each lookup renews or withdraws it, and it lasts 20 minutes, also across a rotation. Without enough answers it is 64 proxies
+and 100%, for 30 s. The referral's percentage of the lookups starts at proxies: those through the fastest [quartiles](../docs/protocol/tunnels.md#pools-and-paths) of tunnels.
+
+Proxies are **ranked** by `position x (suffix | 1)` as a signed 64-bit integer without its low 16 bits, where `suffix` is the
+routing key's last 8 bytes. Seniors precede all others, and replicas are left out. An attempt draws uniformly from the
+**range**: the first `proxy count` ranks, doubled for each `BUSY` of a proxy that is no replica, up to 448. From 3 s after its start a lookup is
+**late**. Its range is then at least 16, in an order of the 448 ranks that changes every minute, except in the attempt after such a one whose proxy's batch has failed. An attempt adds one spare from the range and one from 4 times the range.
+
+With 4 to 64 proxies and no sign of congestion, a first attempt lists up to 5 as spares. The last relay asks those that it knows to be nearest, one more than it needs.
+A tunnel loses that choice for the key once it has responded without a valid answer.
+
+Any other attempt asks the proxy that last answered through its tunnel. Otherwise it draws one, or two after an invalid answer. Then, and through the slower
+two quartiles always, it draws one more if the crowd has at most 64 proxies, none has refused, and there is no sign of congestion. The last relay pulls from both,
+and responds with the first answer.
+
+A later lookup reuses a proxy and a known stamp only through the tunnel that delivered them. The proxy is dropped when it
+fails, when its rank exceeds 1.5 times the range, or when the proxy count has grown by that factor.
+
+Refusals of proxies never end a lookup, because they may be lies. From 4 s on, one attempt sends `PROXY` to 3 members of the
+closest group and to as many other seniors as make 3 of the senior group, and awaits them all. A replica with a standing queue refuses it, and after a failure the identity sends no other for that key for 30 s. So a crowd cannot keep its replicas saturated. With at most 2 faulty members in either group, the lookup thus reaches an honest
+proxy whatever all other floodfills do. It returns to direct queries only when no floodfill is left to ask.

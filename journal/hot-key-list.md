@@ -82,3 +82,13 @@ Reverting the [changes to attempts](calls-after-a-surge.md) did not help. Failed
 
 The last row removes the failure and causes a worse one at the shipped cost, so we reverted it. We did not trace that one. Two other changes for barely hot keys
 [failed on the same seed](lookup-tail.md#seed-11), so the load around that threshold is the next thing to examine.
+
+## Spread and lifetime of a notice
+
+A floodfill to which a valid notice is news lists the key for 150 s, and sends the notice to 5 random floodfills. It lists 32 keys, at
+most 2 per signer; only a higher level displaces one. Its [votes](../docs/protocol/membership.md#polls) carry the list as one `u32` per key:
+29 bits of the position, then the level. A router adopts the keys that at least 4 votes and three quarters of a poll have. An identity
+starts its first lookup of a listed key at proxies. No lookup changes its router's list (R12).
+
+A poll takes up to 25 s, so for 30 s after a key is listed or reaches a higher level, floodfills also append it to their
+[answers](../docs/protocol/directory.md#replies-to-lookup-store-and-flood), at most 3 keys each. An identity adopts these by the same vote, from its next lookup of any key.

@@ -90,3 +90,24 @@ the router changes its voters within 25 s (not tested).
 
 On loopback sockets, 160 routers took a step from 200 to 1,600 lookups a second, 90% of them for one key. All 80 floodfills accepted one report, and none of 14,552 lookups failed.
 The cores were shared, so its latencies mean nothing.
+
+## Thresholds of detection and pushes
+
+A replica that gets 32 first attempts for a key within 32 ms, or a proxy that gets 128 within 128 ms, signs a notice of level 8. Timer lag extends these
+windows up to 4 times. The count must exceed what the key's busiest second of the last 30 explains, also after a stall. Any floodfill may sign it.
+
+A floodfill accepts one such notice in 20 s, with a burst of 3, if it lists the key for at most 32 proxies and has had no crowd for it within 30 s. It lists
+the key at level 6 for 30 s, sends a notice of its own to 10 floodfills, and **pushes** the entry to its last 512 pollers of 30 s. After 4 s, or 15 s under
+pressure, a witness replaces the level by the measured one, which is pushed too if it is at least 2 lower.
+
+## Crowds in the simulator
+
+In the [simulator](../docs/simulator.md), with stand-in cryptography, one run each. No lookup failed unless stated.
+
+| Scenario | Result |
+|---|---|
+| `sudden-crowd.toml` | 18,000 lookups a second of a cold key on one-core hosts. With seed 2 the p99 is 4.2 s in the first second, 3.3 s in the third and 2.1 s in the tenth, which **misses** 1.5 s. |
+| A crowd of 5 s, with a further 10% of the floodfills in the mode `mixed` | **7%** of the lookups fail. |
+| `hot-key-step.toml` | One step from 20 to 13,000 a second on floodfills with 128 KB/s. The p99 is 2.8 s at first, and 2.0 s from the third second. |
+| `hot-key-capacity.toml`, in release 0.1.0 | One key rises to 20,000 a second within 10 s: p50 1.2 s, p99 1.8 s. That is 31 times what its replicas answer without proxies. |
+| `hot-key.toml`, in release 0.1.0 | A crowd of 2,000 a second has a p99 of 1.3 to 1.4 s, also through a rotation or the crash of 2 replicas. With a fifth of the floodfills lying or stalling it is 1.6 s, and 5.5 s on a seed whose target has several lying replicas. |
