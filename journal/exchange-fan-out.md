@@ -46,3 +46,27 @@ loss for about 790 more bytes. [lookup-options.md](lookup-options.md) measures i
 - At first a target that the relay could not resolve never counted as silent. A relay that has already removed a dead
   floodfill would then block R6 for its keys, so it now counts, unless the relay resolves no target at all.
 - One further upload every 500 ms serves only 6 targets in an attempt, and 8 Sybils may ask first. Doubling reaches 16 in 2 s.
+
+## Actions and states of a fan-out
+
+A router remembers the round trip, token, refusals and silence of each target for 10 minutes. A reply is **late** after
+its target's round trip plus a margin for jitter.
+
+| Event | Action | [Budget](../docs/protocol/overload.md) (O1) |
+|---|---|---|
+| Start | Query every target that is no spare, and the spares that the rules need besides, in their order. If all targets are spares, choose the fastest, but prefer those that serve several rules unless their round trips are unusually long, and avoid silent and busy ones. The fastest target whose token is known is asked for its attachment. If all are spares and no token is known, a random one gets a padded query. | Essential |
+| The same, if all are spares | Query one target more than each rule needs, and now and then a silent one. Restore that surplus when a reply is late; after a refusal, only together with a spare that the rules need. | Slack |
+| Late replies or refusals leave a rule short | Query spares. If there are too few, repeat each late query once, except in the relayed retry of a read. Of 6 or more targets, one must have replied before a spare is asked, and two before a repetition. | Paid |
+| A reply offers a missing attachment | Pull it. If one attachment is asked for and a target is busy or has declined the pull in its query, do so only once the rules hold. | Essential |
+| A pull is late, or waits for an announced attachment while another is offered without a delay | Pull the missing fragments, or from another target. No target is pulled more than twice. | Paid |
+| The request has an upload | If the uplink has room for all copies, or with "upload to all", every target gets one, unasked if its token is known. Otherwise serve those that ask in rounds 500 ms apart of 1, 1, 2, 4... copies, since each of them floods it. | Essential |
+
+| State | Ends when |
+|---|---|
+| Querying | The rules hold, or refusals and unknown targets make that impossible. In a relayed request without an upload, so do targets that are late after a repetition or were silent before; it also ends after 280 ms if hardly any target has replied. A request without rules waits for every target. |
+| Draining, if the rules cannot hold | Every outstanding reply has arrived or is late. |
+| Fetching | No attachment is awaited. The response is sent. |
+| Repairing, after an upload to every target | Each target has confirmed, or its query was repeated twice and is late again. |
+
+The timeout ends any state, and sends the response if that has not happened. A relay resolves positions only in its own
+floodfill tables, so it reaches no other host. It [refuses](../docs/protocol/overload.md#relays) requests while it runs 1,024 fan-outs, or they hold 8 MiB of replies and attachments. Beyond 16 MiB it drops those.
