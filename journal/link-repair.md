@@ -75,3 +75,14 @@ neither ping interval had a violation in 4 seeds, and 3,594 lookups failed outsi
 With 200 publishes a second among 400 routers, the tunnel's part of a publish fell from 30.6 datagrams to 25.0, and the whole to 58, both
 with idle traffic (about 4). Stores get no receipt for 800 ms, and only forward cells are acknowledged. Omitting `LINK_CLOSE` would save 3
 more, but keep each tunnel and its keys on three relays for 90 s instead of 3; it was not built.
+
+## When a link repeats a cell
+
+A cell is retransmitted at most once: when its requested acknowledgment is overdue, when a later cell is confirmed, or when a
+`LINK_ACK` omits it after a round trip. A receiver sends a `LINK_ACK` unasked after a gap, and when a response is overdue by the
+link's usual response time. After two timeouts in a row, a relay sends a stall notice, which each relay passes toward the origin.
+
+A cell of high redundancy and at most 432 bytes is sent twice, 10 ms apart, in either direction. Any other forward cell requests an
+acknowledgment. Both stop once the link or the router has received about 1,000 cells without a loss.
+All of this is paid from the router's [redundancy budget](../docs/overload.md#rules). A router without slack only reports gaps, and
+retransmits only the cells that a gap proves lost.

@@ -84,3 +84,12 @@ Polls start earlier by as much, so the table stays `WRITABLE`.
 | Over 30 s | The router cannot tell the delay from an outage. |
 
 The other floodfills remove one whose round trips exceed their 2 s, because lookups cannot wait for it. It still works as a client.
+
+## Tunnels on a slow path
+
+Round-trip estimates exclude the router's [path delay](../docs/protocol/membership.md#path-delay), and every timeout of a build, link, probe or
+attempt adds it. The last relay's timeout does not. A failed tunnel that answers within 6 s returns to its pool if fewer than two
+others work, so a sudden delay need not cost a build.
+
+If a build takes over 2.8 s on such a path, it may not fit into one call with a lookup and a store. A service's pool then keeps two tunnels
+between publishes, for about a minute each. Its first publish on such a path can still time out, and says so.

@@ -55,3 +55,18 @@ two new failures were in the clock check.
 **Not reached.** The package was to lose a third of its 4,995 lines, and has kept its size. Nine classes went, but link repair
 gained what the pool lost, and each rule of the fallback and the survey (400 lines) answers a failure that the journal records. A delay of more than about a second that hits all tunnels at once still causes one round of builds: until the
 first late answer it looks like an outage.
+
+## States of a tunnel
+
+Each tunnel has one round-trip estimate (RFC 9002) and one state. Any answer ends a suspicion and lengthens the timeouts. Because
+of receipts, a slow or silent replica changes no state and causes no rebuild (R12). A pool offers only its healthiest tunnels.
+
+| State | Entered when | Effect |
+|---|---|---|
+| Responsive | A frame arrives | When idle, a probe or keepalive every 18 to 28 s |
+| Unverified, new | Another tunnel is suspect, or a response stays incomplete; a build completes | Probed |
+| Unreliable | It was recently suspect | Withheld |
+| Congested | A relay refuses a cell | Withheld. Replaced only after consecutive refusals, while fewer than two tunnels work |
+| Suspect | An answer is overdue, or a link stalls | Withheld and probed |
+| Silent | A probe is overdue | Probed again. Replaced while fewer than two tunnels work |
+| Failed | That probe is overdue too, or over 1 in 6 requests are lost while later ones are answered | Replaced |

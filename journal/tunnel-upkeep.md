@@ -40,3 +40,35 @@ degraded, the [survey](floodfill-survey.md) uses up most of what probes save. Wi
 (calculated), but leave broken spare tunnels unnoticed twice as long.
 
 **Still open.** When all links slow down at once, a router starts 22 builds and draws 2.4 standby first hops in the first 30 s.
+
+## Policy of pools, first hops and the survey
+
+- Each identity has its own pool, with its own budget for builds and probes (R12). A client keeps 4 tunnels for about 10 minutes each, and
+  a fifth while those work. A service builds one per publish, and a second if the first is late.
+- Relays are drawn uniformly from the router's sample, never by latency, with different address prefixes if the network's rule
+  is on. A pool's tunnels share only first hops if the sample allows. Floodfills relay only while it has under 16 other relays.
+- Requests stay on the first tunnel of a random order. If that is the slowest of 5, by their shortest round trips so far, and at most one is withheld, it
+  moves to a random later index. No tunnel is closed or built for its round trip, which [bounds the exposure](../docs/threat-model.md#fast-relays).
+- The other four are the pool's **quartiles** of round trips. Requests through the slowest quartile, or the avoided tunnel, have high redundancy.
+- Builds start in rounds with exponential backoff, and a late build is raced by another. Those of the first two working tunnels
+  are essential. Others are paid from the pool's budget.
+
+A last relay that reaches no floodfill returns empty responses, and so does one whose targets are all silent. To tell them apart, the origin sends
+[`RELAY_PING`](../docs/protocol/presence.md) through the tunnel to 8 random floodfills, at most once in 3 s. If none replies or refuses, the pool replaces the tunnel,
+uses it until then, and avoids that last relay for 60 s. A pool replaces 8 tunnels for this reason at once, and then one per 10 s.
+A last relay that answers the ping, or reports refusals, is kept.
+
+A router has two sticky first hops, which all its pools share and which survive restarts. A hop is down after several failed
+builds, or two tunnels that miss a probe or lose requests. One of at most 4 standbys then takes its traffic. The sticky hop is
+replaced only after 60 s, and 4 more failures between which something else worked. Refusals and isolation (R15) replace no hop.
+
+Each router pings 2 floodfills per interval with [`RELAY_PING`](../docs/protocol/presence.md), and 32 after unexpected results. If over a quarter
+are silent, that is an **outage**, and membership checks for isolation. No lookup, publish or failed tunnel causes a direct ping, so a
+floodfill cannot attribute a build or query to the source of one (R11).
+
+A partition breaks most random paths. A pool that gets fewer than two last relays, or whose operations wait for a first relay
+sample, therefore also builds through floodfills
+that the survey has not found silent, until ordinary builds succeed again. A floodfill is a first hop only if no other is
+reachable. It never becomes sticky, and the pool keeps a tunnel with another first hop to query it (R11). If too few
+floodfills are reachable for a path, sampled relays complete it, beginning with the last relay. If only one floodfill and no
+standby is reachable, the middle relay of a tunnel through that floodfill becomes the other first hop, and is not sticky either.
