@@ -109,3 +109,57 @@ router's queue all outlast the surge. Each of the three fixes that we tried move
 One process per router still collapses at a sudden step to 2.5 times its capacity, and goodput falls while another program steals the cores;
 [the manual](../docs/overload.md) has the figures. We did not find out why. Every identity there has dozens of lookups in progress, and its
 router's lag is spiky, which the minimum hides.
+
+## Thresholds and shares
+
+A floodfill cannot refuse every query of a large overload and still answer any, so it omits the refusals beyond their bandwidth
+share or 2,000 a second, and 100 while its processor is saturated. A fan-out that misses its quorum therefore also reports as refused each silent target whose last
+`retry_after` has not passed. No quorum depends on why an answer is missing (R6).
+
+One controller per router samples how late its timers run (O2). The **standing delay** is the minimum over the last 100 ms for
+pressure, and over 300 ms for refusals, so a garbage collection or a pause does not count.
+
+| Standing delay | Effect |
+|---|---|
+| Over 5 ms for 200 ms; an uplink backlog over 80 ms; a write unfinished for 500 ms | No **slack** for 5 s, and then while about 40% of the timers are late: optional work stops. |
+| 3 to 40 ms, or an uplink backlog of 400 to 800 ms | **Pressure** rises from 0 to 1. It shrinks the router's [window](../docs/protocol/overload.md#origins), postpones its builds, and spaces the fetches of its repairs by 300 ms, and from 2 minutes after its start also their sessions. |
+| From 10, 40, 50 and 150 ms | A last relay refuses optional requests, retries, first attempts and upkeep, in that order. Each probability reaches 1 within 100 ms more. |
+| 50 ms later | A floodfill does the same with queries, except other floodfills' upkeep. Forwarded cells count as first attempts. |
+| 100 ms later | The router builds only the tunnels for which an operation waits. |
+
+A burst of 16 requests, and one a second, is always admitted, because so light a load cannot cause a delay.
+
+`QUERY` and `BUILD_REQUEST` may need a key agreement. After 64 of them the router drains its socket, and further ones wait in 64
+queues by source, with 1,024 entries in all, which are served in turn. While a source's queue overflows, a socket filter on Linux
+discards most of its queries other than upkeep before they are received.
+
+A router measures an uplink that is slower than its configured limit, by the round trips to all peers growing together, and then
+uses that rate instead. It ignores the round trips that it measures while its own timers run more than 60 ms late.
+
+In any t seconds a router sends at most (t + 1) times its limit, IP and UDP headers included; it drops what would exceed
+that. Admission keeps it from getting there. The **backlog** is the time that a link of that rate would need for what has
+been sent or promised.
+
+A class is served while it is within its reservation, or while the backlog is below its threshold. So unused bandwidth goes to
+the class with the highest threshold. At 4 times its threshold, a class loses its reservation too.
+
+| Class | Traffic | Reservation | Threshold |
+|---|---|---|---|
+| Membership | Replies without attachment to floodfills' probes and gossip | 3% | 600 ms |
+| Control | The same to other routers | 3% | 400 ms |
+| Replication | Replies to `FLOOD`, `RETIREMENT`, `RECONCILE`, `FETCH`, `WRITE_COUNT` and `MIGRATION` | 10% | 300 ms |
+| Attestation | Replies to proxies | 8% | 260 ms |
+| Relay | Cells, and the queries and uploads of a last relay | 3% | 200 ms |
+| Download | Tables and relay samples | 4% | 200 ms |
+| Lookup | Answers and records | 45% | 160 ms |
+| Proxy | A proxy's replies | 5% | 160 ms |
+| Store | Replies to `STORE` | 10% | 100 ms |
+| Flood | The copies that a replica floods, or expects its peers to fetch | 3% | 60 ms |
+| Refusal | `BUSY` datagrams, and replies with the refused flag | 6% | 20 ms |
+
+A congested class refuses its heaviest keys and sources first. A source is an IPv4 address or an IPv6 /48. Among equal users it
+prefers a low **rank**, which is random per request and the same at all its targets, so the replicas admit the same lookups and
+their answers add up to quorums. It sends an attachment only for a `PULL`, and repeats no reply except to upkeep.
+
+A tunnel is charged for its cells in both directions and for the queries and uploads that it causes. One that takes over an eighth
+of a full share loses its probes and the backward cells that it has not asked for, and at 2.5 times that backlog all cells.

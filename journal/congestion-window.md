@@ -63,3 +63,25 @@ Of 850 surge seeds from 20,001 on, 4 failed.
 ## Size
 
 `OperationQueue`, `ConcurrencyLimit`, `RefusalHistory`, `QueryRateEstimator`, the publish limit and the identity's redundancy budget are gone.
+
+## Growth of the windows, and order of the queue
+
+An operation waits on its own router, where that costs the network nothing, and only its deadline ends it (O3). Each attempt takes a
+permit from two congestion windows, until its response arrives or is overdue.
+
+| Window | Shrinks | Applies |
+|---|---|---|
+| The identity's | On a relay's refusal, or a missed quorum with a replica's refusal: by 8 permits for a round trip's first, and by 1 for each further one, up to 30% | Always. It starts at 8. |
+| The router's | With the router's own pressure, once per round trip | Until 4 s after the pressure |
+
+A window that is in use grows by half a permit per round trip, or a sixteenth if that is more, and doubles per round trip from 4 s after a refusal or the pressure of a lasting queue, or sooner after a slight decrease.
+While the identity's backlog exceeds 10 windows, it quadruples instead of doubling. Beyond a burst of 16, an identity's permits are spread at 1.25 windows per round trip. A window never falls
+below 4, so faked refusals cannot stall an identity. A refused attempt keeps its permit during its backoff. Timeouts change no window.
+
+Publishes that prevent a lapse go first. Identities then share the router's window equally. Within an identity, attempts that follow
+progress precede the others, which go oldest first, or newest first in a backlog that is long or old.
+
+An identity's calls for one key share operations, always one that starts after the call (R10). Calls that wait together start one, and
+its answer also ends the earlier calls. While a key has two operations in progress, its next calls wait for up to 1 s.
+If their operation times out without a last known record, a second one uses the time that the later of them have left. An identity with
+4,096 calls in progress gets `BUSY` at once.

@@ -84,3 +84,24 @@ We infer that the violations on real sockets had this cause; we could not reprod
 
 In each pair the run on the upper four cores was the slower one, and that was the new code in three of them. On modelled processors, an eighth of the scenario has 1,376 and 1,397 a second before, and 1,367 and 1,389 after.
 Retried publishes keep the processors full for up to 20 s after the surge, and some still end `BUSY` then. The checker excuses those, probably because the scenario's publish factor of 5 counts as five times the demand.
+
+## Prices and offers
+
+| Price | Value | Paid by |
+|---|---|---|
+| Load | Starts at 8 bits, and rises by 1 for each 250 ms in which paid stores exceed the store or the flood share, 2,048 waiting queries or 512 unfinished writes. Falls by 1 a second, and to 0 after 8 s. | A `STORE` whose upload the replica has to take, unless that is free, and any while the store share is full; `STORE` and `FLOOD` while the last two limits are exceeded |
+| Space | From 8 bits when the record store is half full, to 22 when it is full. | `STORE` and `FLOOD` of a key that is not held. After its upload, a record that exceeds both 1 KiB and the held one pays by the bytes in use. |
+
+An upload that is sent to all replicas is **free** while the replica's [samples](../docs/protocol/directory.md#store) find such records on its peers, up to as many
+bytes a second as its bandwidth limit. Otherwise it is charged to the flood share as at least one copy.
+
+Each bit above the load price, up to 3, lets a store use one more burst of the flood share's reservation. So the stores that pay most get a full share's room.
+
+A candidate for the flood waits before it asks for the upload or the price: 500 ms if it has a load price or a full flood share,
+and 200 ms with 20 ms of queued traffic. A replica with spare bandwidth therefore floods, and the others confirm the store for free.
+
+A publisher solves for one bit more than the lowest price at which its quorums are possible, 1,024 hashes per millisecond.
+That margin doubles whenever the price overtakes a solution, or a paid attempt fails without showing a higher price, up to a total of 18 bits. For a space price it solves for at least 18 bits at once.
+While its router has a standing queue, a first or early publish waits, except for one a minute. A first one also waits while the latest timer ran 7 ms late.
+A first publish under a routing key, or one in the last quarter of its record's lifetime, accepts any price. An earlier update accepts any space price, a load price of 14 bits,
+and 2 more after each result of `BUSY`.
