@@ -65,3 +65,30 @@ seeds of 5 rounds each. Random low digits in the version would only make that ra
 has displaced and shows it to the winner's publisher, who signs again above it. Any two saves share a replica, so at most one
 record per version is saved. The memory is bounded and not durable: if the shared replicas restart between the two publishes,
 both can still be saved, and readers converge on the higher hash as before.
+
+## Triggers of a probe, and stored times
+
+| Event | Rule |
+|---|---|
+| Start | The clock is unverified until a poll or a probe confirms it. A restarted floodfill needs a sample of 32, or of all others; 15 suffice if over a third are verified. |
+| The system clock moves by 2 s or more against the monotonic clock | This is a step or a suspend. The clock is unverified until a probe decides. Time that both the system clock and the peers have gained is added to the monotonic time, so a suspend acts as a pause. |
+| A poll disputes the wall time or the earlier median, or confirms a system clock that is not in use | The router probes. |
+| The router has refused a step of the floodfills, or its system clock has undone their jump | It checks 3 of them every 2 s, since their correction is likely. |
+
+No clock can delete anything. A replica or a client keeps a version for one [retention](../docs/protocol/records.md) of running time after it
+received it. A suspend prolongs that, and neither a step nor a vote shortens it. Both continue across restarts, in the running time of all runs.
+A client's router stores that time every minute, and with each version the minute of its deletion. A replica stores it every 30 s, and at each start
+the time at which each version was first loaded, so only a version's first restart begins its retention anew.
+
+## Correction of publish times
+
+Publish times and versions follow the wall time, less any offset of over 500 ms that three quarters of the recent peers see. An
+offset of over twice the skew is left to the probe, and none applies while the router refuses the floodfills' time. Each service adds [an offset of its own](../docs/protocol/records.md). Expiries that an application sets on entry points are published as given.
+A version is not dated before its predecessor, so a backward step does not shorten a record's life. The exception is a future-dated predecessor:
+if a third of the seniors refuse the inherited date, the publisher signs the next version with its current time.
+A peer counts in these offsets only if its system clock is verified, or within half of the skew.
+
+## Minor limits
+
+- A run of under 30 s adds nothing to the age of a floodfill's records. `max_record_count` still bounds its store.
+- Services that lapse during a suspend are republished together, as they are [after a restart](../docs/services.md#restarts).
