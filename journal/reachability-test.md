@@ -28,3 +28,8 @@ With 4 to 50 floodfills no floodfill qualified as a dialer, so no volunteer beca
 would not start: a new network has none. The forwarder therefore also selects among the routers that it has recently
 tested. Their orders proved their addresses, and a firewalled router can still dial. Such dialers may have left, so the
 forwarder now waits for the dialer's reply; before, a silent dialer or a refusal counted as evidence of a firewall.
+
+## Schedule of the endpoint check
+
+relay and candidate also sends ENDPOINT_CHECK to 3 replicas of its record: every 30 s until one gets an answer, and then every 10 minutes.
+After 2 rounds in a row in which most got none, or 2 failed dial-backs, it is unhealthy.

@@ -37,3 +37,22 @@ A router record costs one signature, and can claim any endpoint. Without a ping,
 every sample, and a limit per address prefix would let them displace honest relays by a mere claim (R14). Pinging at
 every rebuild would turn one store into an hour of traffic to a third party, so an endpoint that has never answered is
 pinged once per version.
+
+## Sizes and schedule of pools and samples
+
+A relay is a router whose record has an endpoint. Each floodfill keeps a **pool** of up to 256 stored relay records of at most 1,088
+bytes, one per address prefix. A record enters only if its contact answers a ping with the record's router key. BUSY is not authenticated, so it only
+keeps a relay that is in the pool. A rebuild pings the pooled relays and up to 256 other records. A floodfill refuses samples while the pool is stale or was built from less than
+half of its records, so that the first routers of a network do not become everyone's first hops.
+
+About every 10 minutes a router asks 12 floodfills for 3 records each. Each source is a random replica of a random key. The router
+verifies every record, takes no more than it asked for, and needs half of the sources within 2 s, or 1 s at a floodfill's first attempt. It completes a small sample with floodfills,
+and refreshes it early. A member of a table below 8 may have no tunnel without a sample, so for 30 s after its start it asks without a backoff.
+
+For 60 s after a restart with an empty record store, a floodfill's votes say *records lost*. A router publishes its own record again
+when all votes of a poll say so, which restores the pools within 25 s.
+
+A pooled relay's newer record replaces its older one without a ping, if the contact is the same.
+
+An [application's sample](../docs/overlay.md#router-samples) uses the same query through tunnels of its own. It draws 16 sources once,
+asks 4 per request for 8 records each, and ends when three quarters have served, or at its timeout with more than half.
