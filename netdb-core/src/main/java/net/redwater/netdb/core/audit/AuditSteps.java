@@ -147,12 +147,22 @@ final class AuditSteps {
         suspects.recordSuccess(position, !auditsByPosition.containsKey(position));
     }
 
-    void recordFailure(long position, AuditFailure failure) {
+    /**
+     * Returns whether {@code failure} counts. A store that is refused as {@code BUSY} ends the audit instead: the suspect has served a lookup, and
+     * an honest one refuses every canary while its disk is full, or its store is over half full and asks for proof of work.
+     */
+    boolean recordFailure(long position, AuditFailure failure) {
         Audit audit = auditsByPosition.get(position);
+        if (audit != null && audit.queries.peek() instanceof AuditQuery.Store && failure == AuditFailure.OVERLOADED) {
+            auditsByPosition.remove(position);
+            suspects.recordSuccess(position, true);
+            return false;
+        }
         if (audit != null && audit.state == State.CANARY && failure == AuditFailure.RECORD_MISSING) {
             audit.state = State.FAILED_CANARY;
             recentCanaries.addAmount(-Math.min(1, recentCanaries.getLevel(getRunningMillis())), getRunningMillis());
         }
+        return true;
     }
 
     /** Others may have withheld a survey's record from the suspect, so its absence leads to a report, and to no conviction. */

@@ -199,11 +199,12 @@ public final class Auditor {
                 || !suspects.mayAudit()) {
             return;
         }
-        Map<Contact, AuditFailure> failures = new LinkedHashMap<>(result.failures());
-        controls.forEach(failures::remove);
-        failures.forEach((suspect, failure) -> {
-            failureCounter.increment();
-            auditSteps.recordFailure(suspect.getPosition(), failure);
+        Map<Contact, AuditFailure> failures = new LinkedHashMap<>();
+        result.failures().forEach((target, failure) -> {
+            if (!controls.contains(target) && auditSteps.recordFailure(target.getPosition(), failure)) {
+                failureCounter.increment();
+                failures.put(target, failure);
+            }
         });
         suspects.recordFailures(failures, result.lastRelayKey());
     }

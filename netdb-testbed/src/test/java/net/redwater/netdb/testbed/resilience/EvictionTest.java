@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.node.NodeOptions;
 import net.redwater.netdb.core.node.RouterNode;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RecordType;
@@ -26,11 +27,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Floodfills that answer probes and fail audits are evicted, and no others (R20). */
 class EvictionTest {
     private static final int FLOODFILL_COUNT = 20;
     private static final int RELAY_COUNT = 20;
+    private static final int SERVICE_COUNT = 60;
     private static final long MINUTE_MILLIS = 60_000;
 
     /** As last relays of audits, they discard the replies of {@link #framedKey}. */
@@ -47,6 +50,10 @@ class EvictionTest {
         startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
         List<SimulatedRouter> hostile = floodfills.subList(2, 4);
         hostile.forEach(router -> router.getMisbehavior().setFloodfillMode(mode));
+        // Surveys notice a floodfill that forgets only by the records that are published from now on.
+        for (int index = 0; index < SERVICE_COUNT; index++) {
+            assertSaved(relays.get(index % RELAY_COUNT), network.createService(), network.createRecord());
+        }
 
         network.runUntil(() -> hostile.stream().allMatch(router -> countListings(router) == 0), 20 * MINUTE_MILLIS);
 
@@ -69,6 +76,35 @@ class EvictionTest {
         network.runUntil(() -> countListings(busy) == 0, 15 * MINUTE_MILLIS);
     }
 
+    /** At 60% of its limit a store asks for proof of work, and at 100% it refuses new keys. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 100})
+    void floodfillWhoseStoreRefusesCanariesIsNotConvicted(int occupancyPercent) {
+        startNetwork(FLOODFILL_COUNT, RELAY_COUNT);
+        SimulatedRouter honest = floodfills.get(3);
+        int maxRecordCount = honest.getNode().getStoredRecords().size() * 100 / occupancyPercent;
+        honest.updateOptions(options -> new NodeOptions(
+                options.endpoint(),
+                options.reachability(),
+                options.floodfillMode(),
+                options.bandwidthBytesPerSecond(),
+                maxRecordCount,
+                options.membershipCache()));
+        honest.start();
+        network.runUntilHealthy();
+        network.advanceTime(MINUTE_MILLIS);
+
+        floodfills.forEach(router -> reportFalsely(router, List.of(honest)));
+        assertListedThroughout(honest, 2 * MINUTE_MILLIS);
+
+        assertThat(getCount(honest, "floodfill_busy_replies")).isPositive();
+        assertThat(floodfills)
+                .noneMatch(router -> router.getNode()
+                        .getMembership()
+                        .getAuditSuspects()
+                        .isSuspected(honest.getContact().getPosition()));
+    }
+
     @Test
     void evictedFounderIsBannedForAnHourAndThenStartsANewProbation() {
         startNetwork(17, 16);
@@ -84,10 +120,15 @@ class EvictionTest {
         }
         assertThat(evicted.getNode().getMembership().findProblem()).contains("evicted");
 
+        // The observer may keep an announcement from before its own removal of the member, which it must never list.
         RouterNode observer = floodfills.get(0).getNode();
-        network.runUntil(() -> !observer.getMembership().getCandidates().isEmpty(), 70 * MINUTE_MILLIS);
+        while (observer.getMembership().getCandidates().stream()
+                .noneMatch(candidate -> candidate.getOptInMillis() > evictionMillis - MINUTE_MILLIS)) {
+            assertThat(network.getTimeMillis()).isLessThan(evictionMillis + 70 * MINUTE_MILLIS);
+            network.advanceTime(10_000);
+            assertThat(countListings(evicted)).isZero();
+        }
 
-        assertThat(countListings(evicted)).isZero();
         assertThat(observer.getMembership().getCandidates().get(0).getOptInMillis())
                 .isGreaterThan(evictionMillis + 58 * MINUTE_MILLIS);
     }
