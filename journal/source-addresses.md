@@ -33,4 +33,5 @@ The first design always bound the wildcard. That would have broken hosts that ru
 ## The exit code of a JVM that cannot start
 
 It is 1, like `NOT_FOUND`, and no JVM option changes it. A trial start before every command would slow lookups. So a short command runs as the launcher's child and reports a negative
-result with a private code, and only commands that keep running get a trial, because a supervisor needs their pid. A SIGKILL to the launcher leaves a short command to end by itself.
+result with a private code, and only commands that keep running get a trial, because a supervisor needs their pid. A SIGKILL to the launcher first left the command to end by itself. But `lookup -`
+and a batch then kept working for as long as their input lasted, and held their caller's pipes open. So the child polls its parent's pid, and exits when that changes. A kill during the JVM's own start still escapes this.

@@ -98,15 +98,17 @@ public final class NetdbCommand {
     public static void main(String[] arguments) {
         // Digits, letter case and encoding of the output must not depend on the host's locale.
         Locale.setDefault(Locale.ROOT);
+        // A launcher that runs this process as its child asks for another code, to distinguish a JVM that cannot start.
+        Integer negativeResultCode = Integer.getInteger("netdb.negativeResultCode");
+        if (negativeResultCode != null) {
+            LauncherMonitor.start();
+        }
         int exitCode = createCommandLine(arguments)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
                 .execute(arguments);
-        // The launcher asks for another code, to distinguish a negative result from a JVM that cannot start.
         System.exit(
-                exitCode == ExitCodes.NEGATIVE_RESULT
-                        ? Integer.getInteger("netdb.negativeResultCode", exitCode)
-                        : exitCode);
+                exitCode == ExitCodes.NEGATIVE_RESULT && negativeResultCode != null ? negativeResultCode : exitCode);
     }
 
     /** Returns a command line that can execute {@code arguments}; without arguments it has every subcommand. */

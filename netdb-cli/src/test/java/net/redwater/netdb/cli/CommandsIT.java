@@ -118,6 +118,26 @@ final class CommandsIT {
     }
 
     @Test
+    void commandEndsWhenItsLauncherIsKilled() throws Exception {
+        // The shell keeps stdin open, and ends when the last process has closed the pipe to cat.
+        String script = "\"$0\" lookup - --data-dir \"$1\" | cat";
+        try (NetdbProcess shell = NetdbProcess.startProcess(
+                List.of("bash", "-c", script, System.getProperty("netdb.launcher"), reader.toString()), "")) {
+            new PrintWriter(shell.process().outputWriter(), true).println("invalid");
+            shell.waitUntil("the first result is printed", () -> Files.size(shell.stdoutFile()) > 0);
+            ProcessHandle jvm = shell.process()
+                    .children()
+                    .flatMap(ProcessHandle::children)
+                    .findAny()
+                    .orElseThrow();
+
+            jvm.parent().orElseThrow().destroyForcibly();
+
+            shell.waitForExit().assertExitCode(0);
+        }
+    }
+
+    @Test
     void watchWithAnIntervalShowsAnEarlyUpdateThatOutdatesThePassedRecord() throws Exception {
         TestService service = TestService.create(directory);
         service.publishRecord(publisher, 1, "first");
