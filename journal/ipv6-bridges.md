@@ -42,3 +42,8 @@ A real router that lost IPv4 while running failed one lookup, and succeeded afte
 
 Keeping the IPv4 contact seemed to leave the diversity of first hops as it was. But the selection prefers a plain relay to a distinct prefix, which is harmless in a sample of 36,
 and not among its few dual-stack relays: `PrefixDiversityTest` found both first hops in one prefix. Without IPv4 the prefix now comes first.
+
+## An independent check
+
+The forwarding has no model. Reading found no way to amplify, to reach a non-member or to pass for the bridge, and tests now state each: `BridgeServerTest` rewrites 50,000 mutated datagrams,
+none of which grows, and lets other addresses try a session. `HostileMembershipTest` sends a bridged announcement. The refusal of a bridged report of a lost roster shares that check, and has no test of its own.

@@ -1,10 +1,14 @@
 package net.redwater.netdb.core.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.redwater.netdb.core.exchange.BridgedDatagrams;
 import net.redwater.netdb.core.exchange.Exchange;
 import net.redwater.netdb.core.exchange.ExchangeNetwork;
@@ -18,25 +22,31 @@ import net.redwater.netdb.core.testing.TestHost;
 import net.redwater.netdb.core.wire.ByteReader;
 import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.MalformedMessageException;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bridge between a hand-written client and one floodfill. */
 class BridgeServerTest {
+    /** It follows the type, the ID, the ephemeral key, the priority, the flags and the nonce. */
+    private static final int QUERY_TOKEN_OFFSET = 47;
+
     private final ExchangeNetwork network = new ExchangeNetwork(1);
     private final Peer floodfill = network.floodfills.get(0);
     private final TestHost bridge = network.links.addHost();
     private final TestHost client = network.links.addHost(new Endpoint(0x20010db8L << 32, 1, 7000));
     private final List<Boolean> bridgedFlags = new ArrayList<>();
+    private BridgeServer server;
     private Exchange clientExchange;
     private long token;
 
     @BeforeEach
     void connectClient() {
-        BridgeServer server = new BridgeServer(
+        server = new BridgeServer(
                 bridge.getEnvironment(),
                 LoadControl.createUnlimited(bridge.getEnvironment(), ExchangeNetwork.PARAMETERS),
                 () -> true,
@@ -147,6 +157,94 @@ class BridgeServerTest {
 
         assertThat(bridge.getCounterValue("bridge_queries_forwarded"))
                 .isBetween(2L * BridgeServer.MAX_QUERIES_PER_SECOND, 6L * BridgeServer.MAX_QUERIES_PER_SECOND);
+    }
+
+    @Test
+    void helloIsAnsweredWithItsOwnSize() {
+        assertThat(network.countBytesTo(client.getEndpoint())).isEqualTo(network.countBytesTo(bridge.getEndpoint()));
+    }
+
+    /** The mutations reach other types, flags and tokens, which select the padding of a query. */
+    @Test
+    void rewritingEnlargesNoDatagram() {
+        sendRequest(RequestType.STORE, new byte[1]);
+        sendRequest(RequestType.STORE, new byte[Request.MAX_BLOB_BYTES]);
+        sendRequest(RequestType.STORE, new byte[1]);
+        List<byte[]> samples = new ArrayList<>();
+        network.links.getCapturedDatagrams().forEach(datagram -> samples.add(datagram.bytes()));
+        samples.add(DatagramType.BUSY.createWriter(6).writeInt(1).writeU8(0).toByteArray());
+        Random random = new Random(1);
+        Set<DatagramType> rewrittenTypes = EnumSet.noneOf(DatagramType.class);
+        for (int index = 0; index < 50_000; index++) {
+            byte[] sample = samples.get(random.nextInt(samples.size()));
+            byte[] datagram = Arrays.copyOf(sample, random.nextBoolean() ? sample.length : 1 + random.nextInt(200));
+            datagram[random.nextInt(Math.min(64, datagram.length))] = (byte) random.nextInt(64);
+            // One mask equals the token of a query, which it would map to none.
+            long tokenMask = datagram.length < QUERY_TOKEN_OFFSET + Long.BYTES || random.nextBoolean()
+                    ? random.nextLong()
+                    : new ByteReader(datagram).skip(QUERY_TOKEN_OFFSET).readLong();
+            try {
+                assertThat(BridgedDatagrams.rewriteDatagram(datagram, 1, tokenMask))
+                        .hasSizeLessThanOrEqualTo(datagram.length);
+                rewrittenTypes.add(DatagramType.of(datagram));
+            } catch (MalformedMessageException expected) {
+                // A bridge drops the datagram.
+            }
+        }
+
+        assertThat(rewrittenTypes)
+                .containsExactlyInAnyOrder(
+                        DatagramType.QUERY,
+                        DatagramType.REPLY,
+                        DatagramType.PULL,
+                        DatagramType.ATTACHMENT,
+                        DatagramType.UPLOAD_REQUEST,
+                        DatagramType.UPLOAD,
+                        DatagramType.BUSY);
+    }
+
+    @Test
+    void sessionCarriesOnlyTheDatagramsOfItsClientAndItsTarget() {
+        sendRequest(RequestType.STORE, new byte[1]);
+        byte[] query = BridgeQuery.decode(findDatagrams(DatagramType.BRIDGE_QUERY, bridge.getEndpoint())
+                        .get(0))
+                .query();
+        byte[] reply = findDatagrams(DatagramType.REPLY, bridge.getEndpoint()).get(0);
+        network.links.getCapturedDatagrams().clear();
+        network.links.setFilter(datagram -> datagram.destination().equals(bridge.getEndpoint()));
+
+        network.links.sendDatagram(client.getEndpoint().withPort(1), bridge.getEndpoint(), query);
+        network.links.sendDatagram(network.origin.getEndpoint(), bridge.getEndpoint(), reply);
+        // An open session needs no token, so a further BRIDGE_QUERY must not redirect it.
+        sendToBridge(
+                new BridgeQuery(0, BridgedDatagrams.readQueryId(query), network.origin.getEndpoint(), query).encode());
+        network.scheduler.advanceTime(100);
+        network.links.sendDatagram(floodfill.getEndpoint(), bridge.getEndpoint(), reply);
+        network.scheduler.advanceTime(100);
+
+        assertThat(network.links.getCapturedDatagrams())
+                .filteredOn(datagram -> datagram.source().equals(bridge.getEndpoint()))
+                .map(Datagram::destination)
+                .containsExactly(floodfill.getEndpoint(), client.getEndpoint());
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "QUERY")
+    void bridgeQueryCarriesNoOtherType(DatagramType type) {
+        byte[] request = new BridgeQuery(
+                        token, 1, floodfill.getEndpoint(), type.createWriter(1).toByteArray())
+                .encode();
+
+        assertThatThrownBy(() -> server.handleRequest(client.getEndpoint(), DatagramType.BRIDGE_QUERY, request))
+                .isInstanceOf(MalformedMessageException.class)
+                .hasMessageContaining("expected a QUERY");
+    }
+
+    @Test
+    void noRequestOfFloodfillsOnlyIsBridgeable() {
+        assertThat(RequestType.values())
+                .filteredOn(RequestType::isBridgeable)
+                .noneMatch(RequestType::isForFloodfillsOnly);
     }
 
     /** Returns the QUERY of a completed request, and clears the capture. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.exchange.BridgedDatagrams;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
@@ -23,6 +24,7 @@ import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.routing.Contact;
 import net.redwater.netdb.core.routing.Floodfill;
 import net.redwater.netdb.core.runtime.ClockJump;
+import net.redwater.netdb.core.wire.DatagramType;
 import net.redwater.netdb.core.wire.Endpoint;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
@@ -136,6 +138,25 @@ class HostileMembershipTest {
         assertFoundersOnlyThroughout(60_000);
     }
 
+    /** The source of such a query is the bridge's address, so its sender could pass for that floodfill. */
+    @Test
+    void announcementThroughABridgeGetsNoVerdict() {
+        MembershipRouter sender = cluster.getRouter(10);
+        byte[] payload = createFalseAnnouncement(0);
+        assertThat(sendRequest(sender, payload)).isNotEmpty();
+
+        cluster.getNetwork().setFilter(datagram -> {
+            if (datagram.source().equals(sender.getHost().getEndpoint()) && datagram.getType() == DatagramType.QUERY) {
+                byte[] query = datagram.bytes();
+                byte[] bridgedQuery = BridgedDatagrams.rewriteDatagram(query, BridgedDatagrams.readQueryId(query), 0);
+                System.arraycopy(bridgedQuery, 0, query, 0, query.length);
+            }
+            return true;
+        });
+
+        assertThat(sendRequest(sender, payload)).isEmpty();
+    }
+
     @Test
     void candidatesAreCappedPerAddressPrefix() {
         for (int port = 1; port <= 12; port++) {
@@ -223,8 +244,11 @@ class HostileMembershipTest {
                                 .encode(),
                         null),
                 MembershipMessage.PROBE);
+        return sendRequest(router, createAnnouncePayload(router.getIdentity(), member));
+    }
+
+    private byte[] sendRequest(MembershipRouter router, byte[] payload) {
         List<Response.Reply> replies = new ArrayList<>();
-        byte[] payload = createAnnouncePayload(router.getIdentity(), member);
         router.getChannel()
                 .send(
                         Request.createSingle(cluster.getRouter(0).getContact(), payload, 1000),
