@@ -61,3 +61,20 @@ At 5,000 those cores were saturated, with the loop half idle: 4,485 and 4,729 we
 | How is an earlier answer invalidated? | It must equal the identity's highest version | Withdrawals, records from peers and a second client of the same name then need no hook. |
 | Remember a peer's record that is rejected? | No | An expired or unreadable one could make the identity refuse the replicas' version. |
 | How many lookups does `lookup -` start? | As many as ended in the last 2 s | A fixed 3,072 would outlast their deadline on a network that serves 300 a second. |
+
+## An independent check
+
+On a devnet of 5 processes, once each, through HTTP and the command unless stated:
+
+| Check | Result |
+|---|---|
+| 508 changed or truncated records; through Java, 4,923 changed among 5,077 intact ones | Exactly the changed ones were rejected. |
+| An older version, after a SIGKILL, and in a data directory that `604155f5` wrote | Rejected for that identity, and found for another. |
+| Earlier answers after a newer version, a withdrawal, a removal from the readers, or an entry point's expiry; another identity; no client key | None was reused. |
+| A retired key's record | `FOUND` until the identity has looked the service up, which the manual now says. |
+| `lookup -` with input idle for 66 s, output blocked for 70 s, output closed, the router killed, and 11 variants of a file | As documented. It does not resume after a router's restart. |
+| A watch of 2 s beside one of 1 h, and across a restart | 4 updates arrived within 1.7 s each. |
+| The examples of `604155f5` | They compile unchanged. |
+
+By reading only: the other threads can supply only a valid verdict, for equal bytes. Their threshold counts all identities' records, so it shows a total of over 1,000 a second, like the loop's lag.
+The limit on earlier answers is per identity, so over 100 Java clients that each fill theirs would exhaust a heap of 256 MiB; HTTP's 32 cannot.
