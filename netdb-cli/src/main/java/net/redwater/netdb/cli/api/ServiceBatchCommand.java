@@ -11,11 +11,10 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import net.redwater.netdb.cli.common.ExitCodes;
 import net.redwater.netdb.cli.common.Output;
-import net.redwater.netdb.router.config.TextLines;
+import net.redwater.netdb.router.http.BatchLines;
 import net.redwater.netdb.router.http.HttpApiServer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,15 +41,12 @@ public final class ServiceBatchCommand {
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .build();
         StringBuilder body = new StringBuilder();
-        List<String> lines = readLines(file);
-        for (int index = 0; index < lines.size(); index++) {
-            try {
-                body.append(inlineKeyFile(mapper, file, lines.get(index))).append('\n');
-            } catch (IllegalArgumentException exception) {
-                throw new IllegalArgumentException("line " + (index + 1) + ": " + exception.getMessage(), exception);
-            }
-        }
-        return runBatch(dataDirectory, "register", body.toString(), output);
+        AtomicInteger lastNumber = new AtomicInteger(1);
+        BatchLines.forEachLine(readFile(file), (line, number) -> {
+            // Blank lines stay, so that the router reports the file's line numbers.
+            body.append("\n".repeat(number - lastNumber.getAndSet(number))).append(inlineKeyFile(mapper, file, line));
+        });
+        return runBatch(dataDirectory, "register", body.toString().getBytes(StandardCharsets.UTF_8), output);
     }
 
     @Command(name = "withdraw", description = "Unregister the services of a file and withdraw their records.")
@@ -59,7 +55,7 @@ public final class ServiceBatchCommand {
             @Parameters(paramLabel = "FILE", description = ADDRESS_FILE_DESCRIPTION) Path file,
             @Mixin Output output)
             throws IOException {
-        return runBatch(dataDirectory, "withdraw", String.join("\n", readLines(file)), output);
+        return runBatch(dataDirectory, "withdraw", readFile(file), output);
     }
 
     @Command(name = "unregister", description = "Unregister the services of a file, and leave their records.")
@@ -68,10 +64,10 @@ public final class ServiceBatchCommand {
             @Parameters(paramLabel = "FILE", description = ADDRESS_FILE_DESCRIPTION) Path file,
             @Mixin Output output)
             throws IOException {
-        return runBatch(dataDirectory, "unregister", String.join("\n", readLines(file)), output);
+        return runBatch(dataDirectory, "unregister", readFile(file), output);
     }
 
-    private static List<String> readLines(Path file) throws IOException {
+    private static byte[] readFile(Path file) throws IOException {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory, expected a file");
         }
@@ -81,12 +77,12 @@ public final class ServiceBatchCommand {
                 throw new IllegalArgumentException(
                         file + " exceeds " + HttpApiServer.MAX_BATCH_BYTES + " bytes; split it into several batches");
             }
-            return TextLines.split(file.toString(), bytes).toList();
+            return bytes;
         }
     }
 
     /** Leaves the validation of all other fields to the router. */
-    private static String inlineKeyFile(JsonMapper mapper, Path file, String line) throws IOException {
+    private static String inlineKeyFile(JsonMapper mapper, Path file, String line) {
         JsonNode element;
         try {
             element = mapper.readTree(line);
@@ -105,14 +101,18 @@ public final class ServiceBatchCommand {
         if (!Files.isRegularFile(keyPath)) {
             throw new IllegalArgumentException("key_file " + keyPath + " is missing or not a regular file");
         }
-        return request.setAll(ServiceKeyOption.createRequest(keyPath)).toString();
+        try {
+            return request.setAll(ServiceKeyOption.createRequest(keyPath)).toString();
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("key_file " + keyPath + " cannot be read: " + exception, exception);
+        }
     }
 
     /** Returns the highest exit code of any result. */
-    private static int runBatch(DataDirectoryOption dataDirectory, String operation, String body, Output output)
+    private static int runBatch(DataDirectoryOption dataDirectory, String operation, byte[] body, Output output)
             throws IOException {
         AtomicInteger exitCode = new AtomicInteger(ExitCodes.SUCCESS);
-        dataDirectory.createApiClient().runBatch(operation, body.getBytes(StandardCharsets.UTF_8), result -> {
+        dataDirectory.createApiClient().runBatch(operation, body, result -> {
             output.printResult(
                     result,
                     "[" + result.path("completed_count") + "/" + result.path("total_count") + "] line "

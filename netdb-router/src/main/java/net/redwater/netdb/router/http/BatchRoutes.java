@@ -4,21 +4,23 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import net.redwater.netdb.core.record.ServiceAddress;
+import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.BatchObserver;
 import net.redwater.netdb.router.PublishResult;
 import net.redwater.netdb.router.ServiceRegistry;
-import net.redwater.netdb.router.config.TextLines;
 
 /** Changes the registrations of many services in one paced request. The body has one element per line, and the response one result per line. */
 record BatchRoutes(ServiceRegistry services) {
     static final String PATH_PREFIX = "/v1/batches/";
+
+    /** The options and authorized clients of a batch. Each takes about 150 bytes of the heap until the batch ends, and as few as 7 of the body. */
+    static final int MAX_ITEM_COUNT = 256_000;
 
     void addRoutes(RouteTable routes) {
         addRoute(
@@ -63,25 +65,28 @@ record BatchRoutes(ServiceRegistry services) {
 
     private record Line<E>(int number, E element) {}
 
-    /** Skips blank lines. An invalid line refuses the whole batch. */
+    /** An invalid line refuses the whole batch. */
     private static <E> List<Line<E>> parseLines(byte[] body, Function<String, E> parser) {
         List<Line<E>> lines = new ArrayList<>();
-        Iterator<String> texts = TextLines.split("request body", body).iterator();
-        for (int number = 1; texts.hasNext(); number++) {
-            String text = texts.next();
-            if (text.isBlank()) {
-                continue;
-            }
+        AtomicInteger itemCount = new AtomicInteger();
+        BatchLines.forEachLine(body, (text, number) -> {
             if (lines.size() == ServiceRegistry.MAX_SERVICE_COUNT) {
                 throw new IllegalArgumentException("the batch has more than " + ServiceRegistry.MAX_SERVICE_COUNT
                         + " services, which is the limit of a router");
             }
-            try {
-                lines.add(new Line<>(number, parser.apply(text)));
-            } catch (IllegalArgumentException exception) {
-                throw new IllegalArgumentException("line " + number + ": " + exception.getMessage(), exception);
+            E element = parser.apply(text);
+            if (element instanceof PublishRequest request
+                    && itemCount.addAndGet(countItems(request.record())) > MAX_ITEM_COUNT) {
+                throw new IllegalArgumentException("the batch has more than " + MAX_ITEM_COUNT
+                        + " options and authorized clients; split it into several batches");
             }
-        }
+            lines.add(new Line<>(number, element));
+        });
         return lines;
+    }
+
+    private static int countItems(ServiceRecord record) {
+        List<?> clients = record.authorizedClients();
+        return record.options().size() + (clients == null ? 0 : clients.size());
     }
 }

@@ -339,6 +339,24 @@ final class HttpApiServerTest {
                 .noneMatch(registered -> registered.address().equals(service.address()));
     }
 
+    /** Either would exhaust the default heap in a body of 16 MiB. */
+    @Test
+    void batchWithALongLineOrTooManyOptionsIsRefused() throws Exception {
+        assertThat(api.callBatch("registerBatch", "\n[" + "{},".repeat(RequestAggregator.MAX_BODY_BYTES) + "{}]", 400))
+                .map(result -> result.get("message").asText())
+                .containsExactly("line 2: it has 98308 bytes, expected one service per line in at most 32768");
+
+        ObjectNode body = createBody(1);
+        ObjectNode options = body.putObject("options");
+        for (int index = 0; index < 500; index++) {
+            options.put(Integer.toString(index), "");
+        }
+        assertThat(api.callBatch("registerBatch", (body + "\n").repeat(513) + "{}", 400))
+                .map(result -> result.get("message").asText())
+                .containsExactly(
+                        "line 513: the batch has more than 256000 options and authorized clients; split it into several batches");
+    }
+
     @Test
     void everyOperationUnderV1RefusesWrongToken() throws Exception {
         ValidatingApiClient unauthorized = new ValidatingApiClient(server, "wrong-token");
