@@ -66,8 +66,26 @@ With the salts 4 to 6, the last row took 3.5 to 6.3 s, 12 s and 26 to 36 s. The 
 
 Three real processes with a lifetime of 70 s registered one key. All 28 lookups in the next 140 s returned all three entry points.
 
+### An independent check
+
+12 real processes with a lifetime of 40 s, one run, with a lookup every second.
+
+| Case | Lookups returned |
+|---|---|
+| One of three hosts removes a client, and the others keep the old list | Nothing for that client in 80 s. The other hosts' entry points expired. |
+| That removal races with two updates, 6 times | Nothing for that client after the save. |
+| A third host widens to everyone, and then to a further client | No entry point of the two private hosts for those readers |
+| A new delegation, while a host keeps the retired one | Only the new key's entry points for 80 s |
+| One of three hosts withdraws | `NOT_FOUND`, and then only the other two |
+| Two hosts are killed, and one restarts | The dead one's until its record's expiry, and the other's throughout |
+| 10 hosts register at once | All after 6 s, and in every lookup of the next 100 s |
+
+After an upgrade from `604155f5`, a host's update did not carry its own earlier entry points.
+
 ## What remains
 
+- Bug 950: a primary without entry points replaces a standby's record like any primary, and the standby then waits behind the empty record. Carrying unlabelled hosts in that case would change T13, which the model has not checked.
+- An update that another host's removal overtakes reports `REJECTED`, but its entry points may be carried for the remaining clients: its store had reached a replica.
 - A host that a single publish, a withdrawal, a widening or a full record has hidden returns only with its next publish, after up to 10 minutes. It reports `SUPERSEDED` then, and the host that hid it reports nothing.
 - A repair after the loss of a key's replicas may lose a host likewise. That is not modeled.
 - Two hosts that give the same entry point share one copy. If its last signer drops it, the other's returns with its next publish.

@@ -40,8 +40,24 @@ A histogram of a real host with 10,000 services shows 121 MB, or 10 KB each, in 
 Each service keeps its own tunnels, schedule and stored save, so a restart within the records' life still moves nothing. The window is shared, but delays nothing until 32 operations run, and forgets its size
 when the last one ends. [The threat model](../docs/threat-model.md#linking-a-service-to-its-host) states what a large host gives away: its number of services to its first hops, and its bursts to everyone.
 
+## An independent check
+
+One line of 12 MB, a list of 3 million empty objects, ended the router with an `OutOfMemoryError`: only the whole batch had a limit, and a line became one JSON tree. A line now has the limit of
+a single request. Valid lines of 400 short options would have taken about 250 MB in 16 MiB (calculated), so a batch has at most 256,000 options and clients.
+
+One run each, with default settings, on 3 cores that 9 to 11 routers shared, unless it is simulated:
+
+| Case | Result |
+|---|---|
+| 2,000 services: public, private, standby, withdrawn | 9, 11, 9 and 11 s, none failed. The limit of 125 commits a second does not bind, since calls share commits. |
+| The command is ended, or the router is killed or stopped, during a batch | Every service that was reported as `SAVED` is registered afterwards, and the exit code is not 0. |
+| Records of 4 KiB up to the heap's limit, and a second batch of 15.7 MB | 3,989 fit, and the rest are `REJECTED`. A start with half the heap is unhealthy, and loses no registration. |
+| 60 services through a stop and a kill | No version changed in the next 35 s. |
+| Simulated: the primary of 5,000 private services dies | Its standby takes all over in under a minute. No publish failed, and 2,190 of 2,190 lookups found a record. |
+
 ## What remains
 
+- Each connection with the token may send a batch of 16 MiB, and nothing limits their sum (not run).
 - The services of a batch renew within a few minutes of each other for days, since each interval varies by only 17 s. The peak is at most 167 a second (calculated).
 - A floodfill's store and the services each take their share of the whole heap, so a router that fills both can exhaust it.
 - A failed withdrawal of a batch is not repeated, as for a single call: the key is erased by then.

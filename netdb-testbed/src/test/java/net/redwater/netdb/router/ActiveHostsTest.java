@@ -22,6 +22,7 @@ import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,6 +204,21 @@ class ActiveHostsTest {
         register(first, createRecord(1));
 
         assertThat(lookupTunnelIds()).containsExactly(1L);
+    }
+
+    @Test
+    @KnownIssue(bug = "950", failure = "entry points after the takeover")
+    void primaryWithoutEntryPointsDoesNotHideAStandby() {
+        register(first, createRecord());
+        register(second, createRecord(2));
+        CompletableFuture<PublishResult> standbyCall =
+                third.getServices().register(service, createRecord(3), HostRole.STANDBY);
+        network.runUntil(standbyCall::isDone, 10_000);
+
+        second.getRouter().crash();
+        network.advanceTime(3 * lifetimeMillis);
+
+        assertThat(lookupTunnelIds()).as("entry points after the takeover").containsExactly(3L);
     }
 
     private static boolean isSaved(SimulatedRegistry host) {
