@@ -43,6 +43,12 @@ final class RetirementStore {
     /** Anyone can create retirements, so a full store evicts none below this age for a later one. */
     static final long PROTECTED_AGE_MILLIS = Duration.ofDays(30).toMillis();
 
+    /** The routing keys and further indexes of an entry, beyond the heap of a stored record. */
+    private static final int ENTRY_OVERHEAD_BYTES = 500;
+
+    /** The heap of an entry with a record of 4 KiB. */
+    private static final long LARGE_ENTRY_BYTES = 5200;
+
     private final Environment environment;
     private final NetworkDefinition network;
     private final RecordValidator validator;
@@ -58,6 +64,7 @@ final class RetirementStore {
             Comparator.comparingLong(Entry::getPublishTimeMillis).thenComparingLong(entry -> entry.sequence));
     private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
     private long lastSequence;
+    private long usedBytes;
     private Runnable entryListener = () -> {};
 
     /** One retirement, and how far it has been passed on under each of its routing keys. */
@@ -244,7 +251,7 @@ final class RetirementStore {
                     && !record.isClaim()
                     && replacesClaim(entry, claimEntry.record.getHeader().rank())) {
                 deleteEntry(claimEntry);
-            } else if (entries.size() > maxEntryCount) {
+            } else if (previous == null ? entries.size() > maxEntryCount : exceedsHeap()) {
                 deleteEntry(entriesByPublishTime.last());
             }
         } else {
@@ -312,7 +319,20 @@ final class RetirementStore {
             environment.storage().delete(Storage.Table.RETIREMENTS, key);
         } else if (record.getHeader().networkId() == network.parameters().networkId()) {
             addEntry(record).durable = true;
+            while (exceedsHeap()) {
+                // The row stays, so that a start with a larger heap serves it again.
+                removeEntry(entriesByPublishTime.last());
+            }
         }
+    }
+
+    /** A run with a larger heap may have stored more than {@link #maxEntryCount} entries. They are kept while they fit. */
+    private boolean exceedsHeap() {
+        return entries.size() > maxEntryCount && usedBytes > maxEntryCount * LARGE_ENTRY_BYTES;
+    }
+
+    private static int estimateHeapBytes(Entry entry) {
+        return ENTRY_OVERHEAD_BYTES + StoreLimits.estimateHeapBytes(entry.record);
     }
 
     private Entry addEntry(SignedRecord record) {
@@ -321,6 +341,7 @@ final class RetirementStore {
         sortedEntries.put(entry.key, entry);
         entriesBySequence.put(entry.sequence, entry);
         entriesByPublishTime.add(entry);
+        usedBytes += estimateHeapBytes(entry);
         updateRoutingKeys(entry);
         entryListener.run();
         return entry;
@@ -331,6 +352,7 @@ final class RetirementStore {
         sortedEntries.remove(entry.key);
         entriesBySequence.remove(entry.sequence);
         entriesByPublishTime.remove(entry);
+        usedBytes -= estimateHeapBytes(entry);
         entry.replicasByRoutingKey.keySet().forEach(entriesByRoutingKey::remove);
     }
 

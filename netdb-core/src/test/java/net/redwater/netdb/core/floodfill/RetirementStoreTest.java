@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.InvalidRecordException;
 import net.redwater.netdb.core.record.SignedRecord;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class RetirementStoreTest {
     private static final int MAX_ENTRY_COUNT = 2;
+    private static final int LARGE_HEAP_ENTRY_COUNT = 20;
 
     private final InMemoryNetwork network = new InMemoryNetwork(1, new StandardCryptoSuite());
     private final TestHost host = network.addHost();
@@ -58,6 +60,34 @@ class RetirementStoreTest {
         assertThat(store.findRetirement(getRoutingKey(record)))
                 .as("retirement of the service")
                 .isNotNull();
+    }
+
+    @Test
+    void startWithASmallerHeapLoadsTheOldestRowsThatFitAndDeletesNone() {
+        store = createStore(LARGE_HEAP_ENTRY_COUNT);
+        List<SignedRecord> records = IntStream.range(0, LARGE_HEAP_ENTRY_COUNT)
+                .mapToObj(index -> putRetirement("service " + index, LARGE_HEAP_ENTRY_COUNT - index))
+                .toList();
+
+        store = createStore();
+        network.getScheduler().advanceTime(1000);
+
+        assertThat(store.getCount()).isBetween(MAX_ENTRY_COUNT, LARGE_HEAP_ENTRY_COUNT / 2);
+        assertThat(records.subList(0, store.getCount())).allMatch(record -> store.findEntry(record.getKey()) != null);
+        store = createStore(LARGE_HEAP_ENTRY_COUNT);
+        assertHeld(records.toArray(SignedRecord[]::new));
+    }
+
+    @Test
+    void higherVersionIsKeptAfterAStartWithMoreRowsThanTheLimit() {
+        store = createStore(LARGE_HEAP_ENTRY_COUNT);
+        SignedRecord first = putRetirement("first", 5);
+        SignedRecord second = putRetirement("second", 4);
+        putRetirement("service", 3);
+
+        store = createStore();
+
+        assertHeld(first, second, putRetirement("service", 1));
     }
 
     @Test
@@ -106,7 +136,11 @@ class RetirementStoreTest {
     }
 
     private RetirementStore createStore() {
-        return new RetirementStore(host.getEnvironment(), definition, MAX_ENTRY_COUNT);
+        return createStore(MAX_ENTRY_COUNT);
+    }
+
+    private RetirementStore createStore(int maxEntryCount) {
+        return new RetirementStore(host.getEnvironment(), definition, maxEntryCount);
     }
 
     private SignedRecord putRetirement(String serviceName, int ageDays) {
