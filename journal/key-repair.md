@@ -89,3 +89,37 @@ A window that shrinks with the share of the table that was lost would repair the
 - Keys without a record stay unanswered for the retention, since nobody repairs them.
 - Peers see only the gap's region, so a repaired replica is no source for a later successor.
 - A repair read tolerates no liar. It takes the loss of every honest holder to use that.
+
+## Independent check
+
+Two devnets of 31 floodfills and 7 other routers, one process each, on 3 cores without added delay. The lifetime is 6 minutes and the skew 5 s. Ten floodfills are lost, which hold 9 to 11 seats of every service.
+Each case has 3 services. During the last change before the loss, surviving floodfills with 2 to 5 of its seats are cut off. Readers take a new client identity every minute, so that no version memory hides a stale answer.
+Times count from the loss; the removal comes at 80 to 90 s.
+
+| The ten are cut off for 270 s, with one host | Result |
+|---|---|
+| A public, private or delegated service with a running host | Found again after 159 to 190 s |
+| Single publishes, also from a router that does not know the service | `SAVED` from 134 to 143 s |
+| A retired key, or a list from before a removal, on its former host or a new one, with or without a valid host | Never saved or found, and the removed client reads nothing |
+| The host is restored to before a removal | It repairs nothing, and is `REJECTED` after the return |
+| The host among the ten saves a public record | The repair supersedes it, also after the return |
+| That host removes a client, or publishes a new delegation | Never `SAVED`. The earlier delegation repairs the key, and is retired by the returning claim. |
+
+| The ten are killed, and restart after 290 s | Result |
+|---|---|
+| The host restarts during the gap | Found again after 130 to 148 s |
+| A removal of a client, or the master key's withdrawal, during the gap | It repairs the key after 131 to 147 s, and holds after the return |
+| A waiting standby is the only host, or the host registers a new delegation during the gap | No repair: both need a lookup first |
+
+The simulator shows two regressions against `604155f5`, which passes both of their tests. Both follow from the rules, and are open.
+
+- **Bug 960.** A claim that lacks a wide save is still a retirement on the replicas that granted it. So the new delegation cannot publish and the earlier one is refused: beside silent replicas, the renewal of a key
+  stops the service. The call said only "too few replicas answered", and now names the cause. Signing after such a claim is the rejected option above.
+- **Bug 961.** One liar suffices to let a retired key repair: 4 seats miss a confirmed save, the liar discards it, and the honest holders are removed. The retired key's save is then confirmed.
+  That needs 11 faulty seats, so promise 1 does not apply. But the precondition of confirmed answers allowed any number of replicas to be cut off, and has been corrected.
+  A repair read that outvotes the 4 seats of the tolerated liars would have 9 seats, and repair nothing. `REPAIR_AND_LIAR` has no lost disks, so it opens no gap and checks only T10.
+
+`QuorumPolicyTest` now enumerates all sets of replicas, in every overlap of the groups and in networks of 3 to 7. Each repair read meets each wide save, and the faults that the guarantees tolerate leave a wide save.
+Beyond those, networks of up to 6 floodfills need no further replica, and those of 7 and 8 need one more than for an ordinary save.
+
+The model's progress check now exempts a host that raises the generation of a key without a read. That is weaker than before, and is the product's limit in the last row above.

@@ -103,6 +103,12 @@ public sealed interface OperationResult {
                     record);
         }
 
+        static Unavailable ofNarrowClaim() {
+            return new Unavailable(
+                    "nothing was published, because a new delegation or a withdrawal needs all senior replicas but one, or all"
+                            + " seats of both groups but 4, and fewer answered; earlier delegations may be retired");
+        }
+
         Unavailable withLastKnown(Found found) {
             return new Unavailable(message, found, null);
         }

@@ -380,7 +380,9 @@ public final class StoreOperation implements AttemptScheduler.Operation {
                 replies.findRejectedResult(getGroups().senior())
                         .map(OperationResult.class::cast)
                         .or(this::findBusyResult)
-                        .orElseGet(scheduler::describeTimeout);
+                        .orElseGet(() -> tally.isNarrowClaim()
+                                ? preferOverload(OperationResult.Unavailable.ofNarrowClaim())
+                                : scheduler.describeTimeout());
         };
     }
 

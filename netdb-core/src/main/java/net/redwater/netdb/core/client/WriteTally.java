@@ -99,9 +99,21 @@ final class WriteTally {
                 .allMatch(table -> QuorumPolicy.isWide(table.getReplicas(routingKey), confirmed));
     }
 
+    /** Returns whether the grants of a claim make a save, and it needs a wide one that they do not make (T10). */
+    boolean isNarrowClaim() {
+        return record.isClaim()
+                && needsWideSave
+                && Quorum.areMet(getQuorums(QuorumPolicy::getSaveQuorums), this::hasStored)
+                && !isWide(this::hasStored);
+    }
+
+    private boolean hasStored(Contact replica) {
+        return replies.findReply(replica) instanceof DirectoryReply.Stored;
+    }
+
     /** Returns whether a save lacks only replicas that are catching up. */
     boolean isBlockedByGaps(ReplicaGroups groups) {
-        Predicate<Contact> hasStored = member -> replies.findReply(member) instanceof DirectoryReply.Stored;
+        Predicate<Contact> hasStored = this::hasStored;
         return !QuorumPolicy.isSave(groups, hasStored)
                 && QuorumPolicy.isSave(
                         groups, hasStored.or(member -> replies.findReply(member) instanceof DirectoryReply.NotReady));

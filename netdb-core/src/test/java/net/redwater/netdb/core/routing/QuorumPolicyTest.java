@@ -103,6 +103,29 @@ class QuorumPolicyTest {
         assertThat(findMinSharedCount(saves, reads, -1)).isGreaterThan((layout.groupSize() - 1) / 3);
     }
 
+    @ParameterizedTest
+    @MethodSource("listLayouts")
+    void everyRepairReadIntersectsEveryWideSave(Layout layout) {
+        int[] saves = layout.findMinimalSets((groups, acknowledged) ->
+                QuorumPolicy.isSave(groups, acknowledged) && QuorumPolicy.isWide(groups, acknowledged));
+        int[] reads = layout.findMinimalSets(QuorumPolicy::isRepairRead);
+
+        assertThat(findMinSharedCount(saves, reads, -1)).isPositive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLayouts")
+    void confirmedSavesAndSavesWithToleratedFaultsAreWide(Layout layout) {
+        ReplicaGroups groups = layout.createGroups();
+        int minCorrectCount = layout.groupSize() - (layout.groupSize() - 1) / 3;
+        int[] correctSets = layout.findMinimalSets((unused, isCorrect) -> Stream.of(groups.closest(), groups.senior())
+                .allMatch(group -> group.stream().filter(isCorrect).count() >= minCorrectCount));
+        int[] confirmedSaves = layout.findMinimalSets(QuorumPolicy::isConfirmedSave);
+
+        assertThat(IntStream.concat(IntStream.of(correctSets), IntStream.of(confirmedSaves)))
+                .allMatch(mask -> QuorumPolicy.isWide(groups, createPredicate(mask)));
+    }
+
     @Test
     void majorityOfOneGroupIsAReadOnlyIfItIsReadyInThatGroup() {
         ReplicaGroups groups = new Layout(8, 8).createGroups();

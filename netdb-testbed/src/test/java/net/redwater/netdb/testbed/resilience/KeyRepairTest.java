@@ -16,8 +16,10 @@ import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +143,80 @@ class KeyRepairTest {
                         OperationResult.Unavailable.class,
                         result -> assertThat(result.getServedRecord()).isNotNull());
         assertThat(otherHost.publish(delegateKey(), network.createRecord()).getServedRecord())
+                .isNull();
+    }
+
+    /** The grants of its own first claim must not make a host's next claim an ordinary one. */
+    @Test
+    void newDelegationWithoutAWideSaveNamesTheCauseAlsoAfterARestart() {
+        assertSaved(host, delegateKey(), network.createRecord());
+        survivors.forEach(replica -> replica.setPaused(true));
+        network.advanceTime(2000);
+        ServiceIdentity key = delegateKey();
+
+        List<OperationResult> calls = new ArrayList<>();
+        calls.add(otherHost.publish(key, network.createRecord()));
+        calls.add(otherHost.publish(key, network.createRecord()));
+        otherHost.crash();
+        otherHost.start();
+        network.advanceTime(10_000);
+        calls.add(otherHost.publish(key, network.createRecord()));
+
+        assertThat(calls)
+                .allSatisfy(call -> assertThat(call)
+                        .isInstanceOfSatisfying(OperationResult.Unavailable.class, result -> {
+                            assertThat(result.getServedRecord()).isNull();
+                            assertThat(result.message()).contains("a new delegation or a withdrawal needs");
+                        }));
+    }
+
+    @Test
+    @KnownIssue(bug = "960", failure = "a key that can publish")
+    void oneOfTwoDelegationsPublishesBesideSilentReplicas() {
+        ServiceIdentity earlierKey = delegateKey();
+        assertSaved(host, earlierKey, network.createRecord());
+        survivors.forEach(replica -> replica.setPaused(true));
+        network.advanceTime(2000);
+
+        OperationResult laterResult = otherHost.publish(delegateKey(), network.createRecord());
+        OperationResult earlierResult = host.publish(earlierKey, network.createRecord());
+
+        assertThat(List.of(laterResult, earlierResult))
+                .as("a key that can publish")
+                .anyMatch(result -> result.getServedRecord() != null);
+    }
+
+    /** Of the 5 surviving seats, 4 miss a confirmed save, and the fifth confirms and discards it. */
+    @Test
+    @KnownIssue(bug = "961", failure = "record of the retired key")
+    void oneLiarAmongTheSurvivorsLetsNoRetiredKeyRepair() {
+        ServiceIdentity retiredKey = delegateKey();
+        assertSaved(otherHost, retiredKey, network.createRecord());
+        network.advanceTime(2000);
+        List<SimulatedRouter> seniors = network.getSeniorReplicas(service.address());
+        List<SimulatedRouter> closest = network.getClosestReplicas(service.address());
+        List<SimulatedRouter> missingReplicas = new ArrayList<>(seniors.subList(6, 8));
+        closest.stream().filter(replica -> !seniors.contains(replica)).limit(3).forEach(missingReplicas::add);
+        SimulatedRouter liar = missingReplicas.remove(4);
+        lostReplicas.addAll(survivors);
+        lostReplicas.removeAll(missingReplicas);
+        lostReplicas.remove(liar);
+        liar.getMisbehavior().setFloodfillMode(MisbehaviorMode.ACK_AND_DROP);
+        network.partitionRouters(missingReplicas);
+        assertThat(host.publish(delegateKey(), network.createRecord()))
+                .isInstanceOfSatisfying(
+                        OperationResult.Saved.class,
+                        saved -> assertThat(saved.confirmed()).isTrue());
+        lostReplicas.forEach(SimulatedRouter::crash);
+        // The last relay repeats the store for replicas that have not confirmed it.
+        network.advanceTime(10_000);
+        network.removePartitions();
+        liar.getMisbehavior().setFloodfillMode(null);
+        removeLostReplicas();
+        network.advanceTime(REPAIR_MILLIS);
+
+        assertThat(otherHost.publish(retiredKey, network.createRecord()).getServedRecord())
+                .as("record of the retired key")
                 .isNull();
     }
 
