@@ -1,11 +1,7 @@
 # Journal
 
 One page per design decision: the problem, the options with their numbers, and what failed. Figures date from the time of
-each decision; [docs](../docs) has the current ones.
-
-## At full size
-
-- [Where a lookup's time goes](where-the-time-goes.md)
+each decision; [docs](../docs) has the current ones. The design decisions come first, then the [measurements](#measurements), the [testing](#testing) and the [bugs](#bugs).
 
 ## Directory
 
@@ -92,6 +88,10 @@ each decision; [docs](../docs) has the current ones.
 - [Large runs of release 0.1.0](release-0.1.0-figures.md)
 - [Where the time of a call goes](tracing.md)
 - [A simulator that runs out of CPU as real machines do](processor-model.md)
+- [Publishes and relays under overload](deferred-publishes.md)
+- [Why publishes failed in and after surges](store-surges.md)
+- [Overlapping publishes, and the builds that they need](overlapping-publishes.md)
+- [Pacing repairs](repair-pacing.md)
 - [The default bandwidth limit](default-bandwidth.md)
 
 ## Membership and presence
@@ -150,6 +150,7 @@ each decision; [docs](../docs) has the current ones.
 
 ## Measurements
 
+- [Where a lookup's time goes](where-the-time-goes.md)
 - [CPU per lookup: the baseline, the profile, and a missed target](cpu-per-lookup.md)
 - [CPU per lookup with one process per router](cpu-per-process.md)
 - [CPU per lookup at Redwater's ratios: a flat profile](cpu-flat-profile.md)
@@ -172,10 +173,6 @@ each decision; [docs](../docs) has the current ones.
 - [Tests that do not depend on one timing](unpinned-tests.md)
 - [Random scenarios with shared clock steps, rollbacks and retired keys](shared-fault-patterns.md)
 - [A checker that fails every wrong answer](stricter-checker.md)
-- [Publishes and relays under overload](deferred-publishes.md)
-- [Why publishes failed in and after surges](store-surges.md)
-- [Overlapping publishes, and the builds that they need](overlapping-publishes.md)
-- [Pacing repairs](repair-pacing.md)
 - [Fuzzing the parsers and a running network](fuzzing.md)
 - [An independent check of the four promises](independent-check.md)
 - [An independent check of the membership budget](bounded-membership-check.md)
@@ -188,3 +185,4 @@ each decision; [docs](../docs) has the current ones.
 ## Bugs
 
 - [One page per bug](bugs/README.md)
+- [Changes and fixes since 0.1.0](changes-since-0.1.0.md)
