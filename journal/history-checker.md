@@ -97,3 +97,130 @@ prescribes for it. But its interval included a disk loss that ended in the micro
 do start at their restart. That loss precedes both publishes, so it excused one process that signs a version twice. The interval now excludes it,
 in both orders. `IntegrityCheckerTest.requiresTheUnrecordedBodyAndADiskLossBetweenBothPublishes` fails without that, and also rejects another
 body and a loss after both publishes.
+
+## Tests of promises 1 to 4
+
+Tests: `ClientTest.newestVersionWinsOverTwoStaleOrLyingReplicas`,
+`MisbehaviorTest.twoHostileReplicasNeitherHideNorShadowARecord`, and `FloodfillFailureIT` with real processes.
+
+Tests: `RecordFormatTest.refusesEverySingleBitChangeOfARecord`, `ClientTest.expiredRecordIsNotFound`,
+`ClientTest.restartedClientRefusesAVersionOlderThanOneItHasSeen`, `RetiredKeyMemoryTest`.
+
+Tests: `FloodfillTest.floodsAStoreToEveryReplicaAndNoOtherFloodfill`,
+`FloodfillTest.restartedFloodfillAnswersOnlyAfterFetchingWhatItMissed`,
+`FloodfillTest.newReplicaReadsFromTheFormerGroups`.
+
+Tests: `FloodfillTest.failedFsyncGivesBusyAndServesNothing`,
+`SqliteDatabaseTest.refusesWritesOverQueueLimitAndConfirmsNoneWhileDiskIsStalled`,
+`ExplorationRegressionTest.floodfillThatRestartsAfterItsRemovalStillHoldsItsRecords`.
+
+## The exact conditions of overload
+
+An uplink or a processor is **overloaded** in a second, and for 3 s after it, if both of these are at least 70% of its capacity:
+
+- its usage in that second;
+- its demand: its usage at the run's lowest offered load (the lower quartile of those seconds), times the factor by which
+  `load` and `flash_crowd` events raise that load. Until the warmup has reached that load, usage alone decides.
+
+So neither a refusal by an idle router is excused, nor one from a saturation that retries or repairs cause at a tolerable
+load. An uplink's capacity is the lower of its cap and the router's limit. A real process's is its cores, or what it
+obtained while its timers ran 20 ms late on average.
+
+A `BUSY` result is excused if all of these hold:
+
+- During the call, its own router is overloaded, or a third of all tunnels pass an overloaded relay, or a third of one of the key's groups is
+  overloaded or faulty, at least one of them overloaded.
+- That overload began at least 3 s before the call ended, or before the call began. The call ended within 10 s of the last overloaded second.
+- **Goodput floor.** While the call was pending, the host's connected routers completed at least half as many calls of its type (lookups, or
+  publishes of services) as they do at the run's lowest load, or half of those that began, if that is fewer. The goodput at the lowest load
+  counts as at least a tenth of that load. The floor does not apply until the warmup has reached that load.
+
+Reports show the [excused results](../docs/reports.md#correctness) beside the violations.
+
+## Checks of anonymity
+
+The checker watches each router's own requests and links for these leaks:
+
+| Leak | Coverage |
+|---|---|
+| A query leaves the router that generated its ephemeral key | Every query, against up to 32 recent keys |
+| A lookup or a service's publish succeeds while its router sent nothing into a tunnel | Every operation |
+| A request targets the first hop of its tunnel | Every request |
+| A tunnel has fewer than 3 distinct relays, or two identities use it | Every tunnel that carries a request |
+| A routing key appears in clear in a datagram | The 3 datagrams sent after 1 in 64 requests, at origins and floodfills |
+| Bytes of a received cell appear in a sent datagram | Four 8-byte samples of 1 in 64 cells, against the next 3 datagrams |
+
+`TunnelSecurityTest.noBytesRepeatOnAnotherLink` tests the last leak without sampling. Timing analysis and colluding
+relays are outside these checks.
+
+## Named failure tests
+
+Each test runs whole routers in the simulator, where every operation must end within 10 s. `BootstrapTest` and
+`ClockOffsetTest` run the membership layer alone.
+
+| Situation | Required outcome | Test |
+|---|---|---|
+| 5 of 100 floodfills drop or stall requests, 0 to 5 of them among a key's 8 closest | No lookup or publish fails | `UnresponsiveFloodfillTest` |
+| 2% loss, 400 ms round trips and half of the routers behind NAT; a tenth of the relays quit, or discard or alter traffic, or a router has just started | Every router finds the record | `DegradedNetworkTest` |
+| Both first hops of a router drop, stall and alter cells on such links; or a quarter of the relays refuse during a load step | No lookup fails | `HostileRelayTest` |
+| A first publish before any tunnel exists | Saved within 5 s of the first tunnel, also after an outage of 2 minutes | `PublisherRecoveryTest` |
+| A publisher is restored from a backup or from its key alone, with a clock 25 s behind | It supersedes its live record | `PublisherRecoveryTest` |
+| Two hosts share a key | The later publish wins; after a tie, all replicas and readers agree | `PublisherRecoveryTest` |
+| All replicas lose power at the instant of a save | The record is found after their restart | `PowerLossTest` |
+| A client restarts, and every floodfill serves an older version | The client refuses it | `IdentityStateTest` |
+| One identity has read or published a record | Other identities' lookups and the router's record store are unaffected | `IdentityStateTest` |
+| The seeds are down, corrupt or gone, or a router was offline for a day | Routers join without a restart, and the network carries on | `BootstrapTest` |
+| A clock is wrong or steps, or a machine is suspended | No answer is wrong, services are republished, and only that router's `status` reports it; see [time](../docs/protocol/time.md) | `ClockFaultTest`, `WrongClockTest`, `ClockOffsetTest` |
+| 4 to 12 of 12 floodfills share a wrong clock, while others are paused | No record is deleted. No answer is wrong, unless the reader shares the error of a majority | `SharedClockErrorTest` |
+| Most of the closest return to backups from before a save, or restart empty before a retired key publishes, while the other replicas are paused | No stale answer, and the retired key is neither saved nor found | `RollbackTest` |
+| Another router or a standby lacks a private service's list of clients, or has an old one | It publishes nothing | `ReaderRestrictionTest` |
+| One client starts a burst of lookups, also just after its router's start | All are found, and another identity is not stalled | `LookupBurstTest` |
+| A path adds seconds to every round trip | The router works, or names the latency if no lookup fits | `SlowPathTest` |
+| A router's network file differs | It refuses, and names the setting | `SettingsMismatchTest` |
+
+## The checker can fail
+
+`DefectDetectionTest` runs each scenario twice in the simulator. The production routers must pass, and routers
+with a deliberate defect must be reported:
+
+| Defect | Scenario | Reported as |
+|---|---|---|
+| The first reply wins | 2 of the 8 closest serve old versions | `promise_1`, `wrong_answer` |
+| No version memory after a restart | Readers restart, with kept disks or from backups, while all floodfills turn stale | `promise_2` |
+| No catch-up | 2 of the 8 closest restart with empty disks | `promise_3` |
+| Acknowledgement before fsync | All floodfills lose power together; or 4 do, while publishes fail | `promise_4` |
+| Answering before catch-up | 6 of the 8 closest restart with empty disks while the other replicas are paused; or all floodfills do | `wrong_answer` |
+| No catch-up | All floodfills but 2 holders are restored, and those return later | `wrong_answer` |
+| No retirements after a restart | A retired key publishes after a lapse | `wrong_answer` |
+| Every store is rejected | Routers join | `wrong_answer`, `publish_availability` |
+| An eighth of the keys get `BUSY` for every store | A lasting surge, in which their services lapse | `publish_availability` |
+| One acknowledgment counts for all | 5 of the 8 closest are paused | `save_quorum` |
+| Timers fire 2 s late | All floodfills are paused | `late_call` |
+| A direct lookup | No fault | `anonymity` |
+
+## All limits of the check
+
+- The checker is stricter than some exceptions above, and reports those failed calls: of a new router that has reached 2 initial floodfills, of a publish
+  after a shared suspend or a backward correction, and of a service that was saved while replicas had no source. After a shared suspend it excuses lookups of missing keys for the longest retention, also of services.
+- A publish that overload has delayed ends `BUSY` even if the seniors hold it. Overload may excuse that, and no later lookup is judged against that version.
+- The goodput floor is per host, so overload excuses `BUSY` for every lookup of one key while others are answered.
+- Histories do not record health, so a wrong one fails no run.
+- In `hot-key.toml` the overload excuse has covered failures up to 37 s after the surge.
+- Snapshots are taken every 10 s and at each restart. A record that is lost and repaired between two of them shows only
+  if a lookup notices.
+- The checker derives membership from the scenario, so it knows the time of a change only
+  within bounds, which are wider than the [usual times](../docs/protocol/membership.md). For it, a silent floodfill is removed after 60 to 120 s; later while a third of all floodfills are silent, and
+  not at all while half are, and half of the electorate (R15). Otherwise it counts newcomers too, so it reports failed calls where they are the majority of a side without voters. With over 100 floodfills the recorded removals count instead: from the first floodfill's until 30 s after the last one's, within 60 to 600 s.
+  A silent volunteer counts toward that third only if it answered within 120 s of its earliest admission. [Liars](../docs/protocol/membership.md#limits) can delay a removal, which the checker does not allow for.
+  It is readmitted 75 to 90 s after it returns. A new one is admitted up to 15 s after its
+  probation or 75 s, whichever is longer. If over 32 contend for one slot, they may wait until all have had one, and 80 s more. Clock differences widen both admission bounds, and the wait starts again after
+  a [split](../docs/protocol/membership.md#splits). A hostile floodfill is evicted at the recorded times, and an honest one never. While tables may differ, a precondition must hold in all of them.
+- `save_quorum` passes if the acknowledgments suffice in one table that routers may have, which includes that of the backups for 60 s after most floodfills are restored.
+  It counts a replica on another host as acknowledging.
+- A store counts as having reached every running replica, which is then a source for promise 3, unless that replica's snapshots lack the version.
+- On several hosts, a version that is in no history passes promise 2 if it dates from the last 3 s of a publisher that was killed.
+- On several hosts, only snapshots of the same host show that a replica had a source for promise 3 or a surviving copy, and
+  only that host's load is known.
+- A run whose lowest load already saturates a resource has every `BUSY` at that resource excused, down to the goodput floor. A full record store
+  excuses none.
+- On several hosts, events closer together than the clock allowance count as concurrent.

@@ -347,3 +347,54 @@ build of `43cc509` that deletes its records at start and skips reconciliation. I
 `forgeries` was added because no schedule showed a client an invalid record. A floodfill does not verify the rows that it loads,
 so editing its database makes production code serve forgeries. On `ecff6c7` it found no violation in 30,502 lookups. With a
 `verify` that accepts every signature, it reported 1,294 violations of promise 2.
+
+## Schedules and checks
+
+| Schedule | Faults |
+|---|---|
+| `lost-disks` | 24 floodfills. 6 of a key's closest restart with empty, then old records, while its other replicas are paused. |
+| `removed-replicas` | 40 floodfills. All replicas of a key pause for 220 s, and their successors restart in pairs. |
+| `hidden-saves` | 24 floodfills. 4 of the closest miss a save, and return when its holders are paused. |
+| `clock-steps` | The clocks of a publisher and a reader, then of 2 of the closest, step by +1 h, -1 h and -180 s, and back. |
+| `kills` | 2 of the 8 closest are paused, or killed and restarted with empty, old or kept records. A reader is killed, then all 8 together. |
+| `restores` | 2 of the 8 closest, and publishers, restart with all databases empty or old. All 8 are killed together, then all 19 routers. Keys rotate every 2 minutes. |
+| `partitions` | With 2% loss: 2 of the 8 closest are cut off in both directions, then in each. A publisher and a reader are cut off alone, with 3 floodfills, and for 80 s with half of them. |
+| `removal` | 2 of the 8 closest are cut off for 100 s, which outlasts the removal timeout. Keys rotate every 2 minutes. |
+| `overload` | 2 of the 8 closest, then all 8, run at 16 KB/s under 256 concurrent lookups. Only the 8 excuse a failure, and only `BUSY`. |
+| `forgeries` | 2 of the 8 closest restart with edited databases, and serve records with raised versions, altered bodies or other owners. |
+| `clocks-paused`, `clocks-cut-off` | 5 of 12 floodfills' clocks step together by +15 min, +1 h and -1 h, while the other 7 are paused or cut off. |
+| `clocks-disputed` | The same, with 5 paused and 2 right clocks that answer. |
+| `clocks-with-reader` | 4 floodfills and 2 readers share the wrong clock, and 5 floodfills are paused. |
+| `rollbacks` | 24 floodfills. 6 of the closest return to a backup from just before a save, with `state.db` kept and then restored, while the other replicas are paused. |
+| `retired-key` | 6 of 10 floodfills restart empty, the others are paused, and an older delegation publishes. |
+| `stolen-keys` | An older delegation publishes after the master key's withdrawal, and after the newer one's retention, when it must not be saved. It publishes again once the floodfills' retirements are deleted, and readers must refuse it. |
+| `private-services` | Updates, other routers and standbys omit the list of clients, or have an old one. |
+
+| Promise or rule | Check |
+|---|---|
+| 1 | Saved service records and router records are found. No answer is stale, a false `NOT_FOUND` or `REJECTED` under any fault. |
+| 2 | A result or `last_known` was published and had not expired 1 s before the response. A reader's versions never decrease. |
+| 3 | Each healthy one of the 8 closest holds a save from 60 s after it, in every epoch of its lifetime. |
+| 4 | The quorum of R6 holds each live save, and that of R4 a confirmed one. A kept store never loses a live version of any record. |
+| R1, R5 | Saved versions increase. A key that nobody published is `NOT_FOUND`. |
+| R6, R7 | Every call ends within 10 s. Publishes succeed with 2 faults per group. A router that returns is healthy within 60 s of having a source. |
+| Delegations | A retired key's publish is not saved and no lookup finds its record, until every floodfill has lost the retirement. |
+| R16 | Only listed clients read. A call that would widen the readers is `REJECTED`, or its standby is unhealthy. |
+
+## Summary of the runs on `22e01853` and `0e51d84e`
+
+In the [latest run of all schedules](independent-check.md#all-18-schedules-on-22e01853), on `22e01853`, all 18 schedules passed. Each ran once with seed 1,
+alone on a virtual machine with 8 AMD EPYC cores and 32 GiB.
+
+| Measure | Result |
+|---|---|
+| Wrong answers, lost records, unlisted readers | 0 |
+| Lookups of services | 600,822. 2,845 were `BUSY` or `UNAVAILABLE`, all outside promise 1's precondition. |
+| Publishes | 23,268 were saved. 1,233 were `BUSY` or `UNAVAILABLE`, all under faults that excuse it. |
+| Slowest of 657,694 calls | 9.51 s, against a limit of 10 s |
+
+This checker measures no load, so it accepts no late call, and no `BUSY` inside promise 1's precondition unless a third of a group is throttled. With 6 or 8 devnets on 32 cores,
+beside other heavy jobs, schedules have failed with late or failed calls.
+
+The 10 schedules that `.ci/suites/promise-check` omits ran once on `0e51d84e`, 3 at a time on 24 cores that other heavy jobs shared. They had no wrong answer or lost record in 264,091 lookups and 14,305 publishes.
+`overload` **failed** with 14 of 48,940 calls that took over 10 s, and the other 9 passed.

@@ -61,3 +61,8 @@ The [README](../docs/known-issues.md) has a row for each gap.
 | I-71, the goodput floor is per host | `OverloadModelTest.rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered` |
 | I-74, `promise-check` counts an unread store as a holder | `test_store_that_is_never_read_is_no_holder`. None for a replaced store or a missing fsync, of which a history shows nothing. |
 | I-75, it exempts a caller for 5 s after its pause or clock step | `test_reader_must_succeed_once_its_pause_has_ended` |
+
+## Excused answers on `5a76ab4b`
+
+In seeds 1 to 1,536 of `netdb scenario explore` on `5a76ab4b`, undetectable rollbacks excuse 1,009 stale records and 15 `NOT_FOUND`, all but 6 confirmed, and no `SAVED`.
+Liars among too many faults excuse 39 further answers.

@@ -124,3 +124,36 @@ None reported a wrong answer. Six of the eight later failures have causes that r
 | 1318113 | 2 of 8 floodfills had been down for 62 s, and one had joined. Replicas withheld acknowledgments in turns for 6 s, as not ready. | Open; the gaps are not traced. |
 | 1408281 | Most replicas of a key restarted in pairs while one was paused, and stayed not ready. | Open. It resembles a documented exception that the checker does not excuse. |
 | 1709021 | After a suspend of 70 s into another epoch, a reader did not trust a record that was dated within that time. | Not traced. |
+
+## Observed cases and their extent
+
+Here calls end `BUSY` or `UNAVAILABLE` inside the precondition.
+
+| Case | Extent |
+|---|---|
+| `redwater.toml` on 1,000 one-core machines | 18 calls, beside 28.8 million lookups; see [performance](../docs/performance.md#real-machines). |
+| A sudden crowd on very slow replicas, with 15% faulty floodfills, or while false crowds exhaust the [limit of pushes](../docs/protocol/attestation.md#sudden-crowds) | Some lookups fail for up to 10 s. |
+| Busy keys saturate their replicas, on machines with little reserve | Lasting failures of 0.2% of the lookups, in 1 of 5 seeds; see [overload](../docs/overload.md#1000-simulated-machines). |
+| All one-core machines start together under full load | Lookups fail for about 30 s, and publishes for longer; see [performance](../docs/performance.md#real-machines). |
+| Many aged Sybils arrive at once, on one-core machines | 3 calls; see [performance](../docs/performance.md#real-machines). |
+| A partition leaves a reader with one floodfill and few relays | In 1 of 200 seeds, its first tunnel came too late. |
+| A partition separates a router from its relays, on links of up to 400 ms | The median lookup takes 6.4 s, so a second fault can fail it. With 2% loss alone, none of 1,600 lookups failed. |
+| Relays crash in two waves, each just after the publisher's builds, on such links | The publish [fails](bugs/I-47-open-seeds.md). |
+| Both first hops answer probes and discard responses, on such links | Lookups [fail](bugs/I-50-hostile-and-refusing-relays.md) until the router leaves those hops. |
+| All of a pool's last relays reach only a few floodfills, or forward only pings | Its calls [fail](bugs/82-disconnected-last-relays.md) until the tunnels are replaced. |
+| All replicas of a key are restored, save a version, and only then get the proof of the restore | Its lookups, and a service's publishes, [fail](bugs/460-save-before-a-late-proof.md) for one retention from the proof. |
+| Many volunteers have joined one side of a long partition, which has at most half of the floodfills | Some publishes [fail](bugs/461-listing-by-half.md) while the floodfills disagree on them. |
+| Most replicas of a key are away for over 120 s, and return just after their delayed removal | A reader's lookups [fail](bugs/463-return-just-after-a-removal.md) until its next poll, up to 25 s after the removal. |
+| Each router of a network of 4 lags for a quarter of the time | Some publishes [end `BUSY`](bugs/I-49-smallest-network-with-lag.md). |
+| 20,000 routers join at once | Their own lookups fail until they have joined, for up to 80 s on release 0.1.0. |
+| A flash crowd and 300 times the stores fill the uplinks of all floodfills | 4 of 80,000 lookups and 18 of 3,017 publishes in `hot-key-overload.toml` with seeds 1 to 6, without a violation. |
+| A surge ends, on thin and lossy uplinks | 19 lookups that began in the next 5 s, in [one simulation](bugs/I-46-busy-after-a-surge.md). |
+| A surge leaves most services waiting to publish, on busy processors | Publishes fail for 50 s, in [two simulations](bugs/I-21-publish-backlog.md). |
+| A surge ends, on real sockets | 1 call in each of 2 of 24 runs; see [overload](../docs/overload.md#real-sockets). |
+| A partition heals after a store surge, on real sockets | 1, 18 and 112 violations in three runs of `store-surge.toml` on shared hosts; see [overload](../docs/overload.md#real-sockets). |
+| The calling router's whole process is paused or starved at a call's deadline | The result [comes when it runs again](bugs/I-48-late-calls.md). |
+
+Of 3,500 unseen seeds of `netdb scenario explore`, 9 had violations: 6 of 2,500 from 20,000,001 on `61c2c3a4`, and 3 of 1,000 from 21,000,001 on `a7a57023`. Five failed calls, and four had saves without the quorum that the checker expected.
+All but one, which is fixed, have the trigger of [known issue](../docs/known-issues.md) 257, 460 or 461. A seed reproduces only on its commit.
+On `95dcfacd`, 7 of 3,000 seeds from 22,000,001 had violations, among them of promises 1 and 3. In six, the founders are restored as in known issue 257. In seed 22000415 they are erased, and 3 lookups fail for a cause that is not traced.
+[The journal](remaining-failed-calls.md) lists rarer failures: a few calls each, mostly after a partition, in a surge, or while replicas catch up.

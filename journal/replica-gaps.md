@@ -130,3 +130,17 @@ stamps are hashes already; they are now only mixed with the salt, and the window
 86 of 198 lookups a second in the next 30 s, with both cores busy, and all after that. In a shortened copy, computing digests took 45%
 of 182 Java samples around the healing, half at requesters and half at their peers. A session whose range has grown digests every
 record, and so does each retry to a silent peer. Sums that are kept per region as records are written were not built.
+
+## Why no read misses a save
+
+For every saved version and every table that a reader may use, the replicas that hold the version or are not ready form a save. That
+is true when the save ends, because it is counted in all those tables (R8). Crashes, pauses and partitions change nothing on disk. A
+replica that restarts, with any disk, or takes a holder's place in a group, is not ready; as a save is only a count per group, the set stays a
+save. It becomes ready by a read, which starts after every save that could still count its predecessor (R7). A read counts only ready
+replicas, and those that it lacks are no save (R6). So it includes a ready member of that set, which holds the version.
+A majority of one group is a read too, if it is ready in that group.
+
+Replicas that restart together count each other once they have [copied](../docs/protocol/directory.md#catch-up) from all but fewer than a third
+of each group, and from one that is ready unless the network has restarted. So they miss a save only if rollbacks have left it on fewer than a third.
+`ReplicationModelTest` searches a small model of all this exhaustively, with delegations, rollbacks and shared clock steps,
+and finds a stale read without any one of its rules.
