@@ -375,3 +375,93 @@ Three runs in a row on 32 cores, none with a violation or a lapse. Compilations 
 | 10,405 | 1.38 | 5,696 | 0 | 110 s | 4,232 | 1,537 |
 
 The surge ends at 110 s. The checker excuses the first run's failures up to 37 s later, so that excuse is too wide for this scenario. Retried publishes probably sustained the overload.
+
+## Measurements of overload
+
+Simulated figures are in virtual time, with stand-in cryptography and a [model of the processors](../docs/simulator.md#processors).
+[Performance](../docs/performance.md#real-machines) has load steps and a cold start on real machines, and
+[batched attestation](../docs/protocol/attestation.md#measurements) the highest rates of one key.
+
+### 1,000 simulated machines
+
+20,000 routers and 2,500 floodfills on 1,000 one-core hosts, with 5% of the floodfills silent and 40,000 lookups a second. Each row is one
+run per seed of commit `7ee167a4`, by default with seed 10. No seed but 11 was used for tuning. Rows marked * are of `0a0efe24` or shortly before it, with seed 52190.
+The scenario needs a heap of 24 GiB.
+
+```sh
+./netdb scenario simulate scenarios/thousand-hosts.toml --out report     # --datagram-cost-us changes the cost
+```
+
+| Variant | Failed lookups | p99 | Datagrams per lookup |
+|---|---|---|---|
+| As shipped, 230 µs a datagram, with seeds 10, 11 and 12 | 0 | 839, 826 and **885** ms | 25.5, 25.4 and 25.6 |
+| 260 µs a datagram | 0 | 874 ms | 25.5 |
+| 290 µs | 0 | 931 ms | 25.2 |
+| 290 µs, with seeds 13, 14 and 15, on `22e01853` | **440** in the ramp and its next 3 s; 0; 0 | 1,071, 915 and 1,137 ms | 25.3, 25.0 and 25.2 |
+| The same with [seed 11](bugs/I-37-proxies-keep-replicas-saturated.md), on `54e91ca0` with an earlier form of the proxies' backoff | **1,294** when it was stopped at second 110 of 150, and about 70 more a second | | |
+| 60,000 routers, with seeds 10 and 11 | 0 | 876 and 856 ms | 26.96 and 26.8 |
+| 2% of the hosts are 3 times too slow * | 0 | 1,067 ms | 25.7 |
+| 2% of the hosts lack a quarter of their links * | 0 | 1,032 ms | 26.0 |
+| A tenth of the routers crash, on `f945a866` | 0 | 2,005 ms | 29.0 |
+
+A bare round trip through a tunnel has a p99 of 672 to 680 ms. The targets are no failure, and up to 260 µs also 1.3 times that p99 and 27 datagrams.
+Bold figures **miss** them, and 874 and 876 ms are at the limit. [The journal](lookup-tail.md) has the profile.
+[Sudden crowds](../docs/protocol/attestation.md#measurements) have their own scenario.
+
+### Surges
+
+`./netdb scenario simulate scenarios/surge.toml --out report` raises the load on two modelled cores in steps from 300 to 6,000 lookups a second.
+Goodput counts successes by the time at which they end. One run each of commit `4cb9fccf`:
+
+| Scenario | Goodput at 1,800/s | At 3,000/s | At 6,000/s | p50; p99 of successes at 6,000/s | Datagrams per success at 300/s; at 6,000/s | Failed publishes |
+|---|---|---|---|---|---|---|
+| `surge.toml` | 1,782 | 2,308 | 3,091 | 881; 8,978 ms | 26.1; 10.9 | 191 of 2,303 |
+| `surge-publishes.toml` | 1,690 | 1,942 | 2,411 | 1,036; 9,044 ms | 29.0; 12.3 | 2,788 of 10,872 |
+| `surge-small.toml` | 1,766 | 2,609 | 4,140 | 1,573; 8,978 ms | 23.2; 8.3 | 287 of 2,135 |
+| `surge-steal.toml` | 1,473 | 1,801 | 2,343 | 1,311; 9,044 ms | 26.5; 10.2 | 67 of 2,195 |
+
+The failed calls end `BUSY`. No service lapses, no lookup that begins after the surge fails, and there is no
+violation. Goodput keeps rising because waiting calls share lookups, so a load with many more distinct keys would gain less.
+
+### Real sockets
+
+Past the peak, goodput should stay at 90% of the peak, and the median success should take under 1.5 s. These are three runs each of commit `f67bb8de`,
+with `./netdb scenario run` on 2 virtual AMD EPYC cores, or 4 for `surge-skewed.toml`. The hosts were shared, and a core's speed varies by up to a factor of 2.
+[The journal](overload-on-sockets.md#shipped-settings-on-shared-hosts) has the method and every run.
+
+| Scenario | Goodput at 20 times the load | Lowest share of the peak | Worst step's median, s | Failed publishes | Violations per run |
+|---|---|---|---|---|---|
+| `surge.toml` | 3,445 to 3,792 | 100% | 1.35 to 1.47 | 345 to 409 | 0 |
+| The same with uniform keys | 2,440 to 3,035 | 93% | 1.13 to 1.16 | 225 to 670 | 0 |
+| `surge-publishes.toml` | 2,741 to 2,833 | 100% | 1.45 to 1.49 | 2,314 to 2,973 | 0 |
+| `surge-small.toml` | 4,967 to 5,409 | 100% | 1.16 to 1.41 | 42 to 199 | 0 |
+| `surge-skewed.toml` | 5,402 to 6,282 | 100% | **1.61 to 1.86** | 1,346 to 2,452 | 0 |
+| `surge-steal.toml` | 2,297 to 2,570 | 96% | **1.57 to 1.71** | 188 to 345 | 0, 0, **1** |
+| `slow-uplink.toml` | 1,228 to 1,487 | 100% | **2.70 to 3.08** | 1,097 to 2,422 | 0, **1**, 0 |
+| 16 routers, one process each | 3,802 to 3,894 | 100% | 1.19 to 1.38 | 0 to 1 | 0 |
+
+Bold figures **miss** their target. The two violations are a publish and a lookup that began within 2 s of the surge's end and ended `BUSY`.
+
+In these runs and those of `store-surge.toml`, no service lapsed, no measured call took over 10 s, and no lookup failed that began 10 s or more after
+the surge of lookups or the partition. The figures omit the setup, where cold JVMs publish every service: up to 76 publishes failed there, in 19 of the 27 runs.
+
+- `store-surge.toml` **misses**, because its cores saturate when the partition heals. Three runs had **18**, **112** and **1** violations, and medians of **1.72**, **1.79** and 0.76 s
+  in the next 30 s. The sampled violations are lookups that began within 7 s of the healing and ended `BUSY`. Runs that lose more CPU time to their host
+  [have more](repair-pacing.md). Around the partition and its healing, 506 to 685 publishes failed.
+- `hot-key.toml` on 32 cores has no violation in three runs of commit `f67bb8de`. In two, its surge of 12,000 lookups a second has a goodput of 9,844 and 10,405,
+  at medians of 1.46 and 1.38 s, and no lookup fails from 3 s after it. The third shared the machine with compilations and **misses**: 7,110 at 2.6 s, and 2,350
+  lookups fail in the next 37 s.
+
+### One client's burst
+
+`tools/lookup-burst/run 4000 2` starts a devnet of 17 processes with 40 ms each way on every link. One client of a new router then starts
+4,000 lookups of different keys, through the Java API and HTTP, just after the router's start and once it is idle.
+
+| Three runs of commit `141bfb0f`, on 8 otherwise idle AMD EPYC cores | Result |
+|---|---|
+| Bursts that were all `FOUND` | 24 of 24 |
+| Slowest call of a burst | 4.3 to 8.3 s on the idle router, and 5.6 to 8.8 s just after its start |
+| Another identity on the idle router | Its median was 1.01 to 1.27 times the usual. Its slowest call **missed** the target of twice the usual in 1 of 12 bursts, with 2.2 times. |
+
+The burst needs about 2 s of processor time on the router's loop while its JVM is cold. With a fifth of a core, a part of it ends `BUSY`.
+The journal has [the variants](lookup-bursts.md) and [runs with pauses](bugs/I-43-burst-on-a-paused-router.md).
