@@ -106,3 +106,106 @@ then lay symmetrically between 0.85 and 1.19: with 3,600 lookups a p99 rests on 
 deviations away, and most changes would have failed some case. The ratio is now taken at five times the lookup rate, with the same
 limit, seeds and duration. Its mean is 1.000, its standard deviation 0.029 and its maximum 1.084. The checks of the answers still
 run on the original workload.
+
+## Measured attacks
+
+All figures are from the [simulator](../docs/simulator.md) with stand-in cryptography, links of 20 to 200 ms and 0.5% loss. It runs
+in virtual time, so they do not depend on the hardware. *Failed* is any result but `FOUND`. The figures were recorded in commits `cff56d5` and
+`762c0fa`, before the congestion window and the hedge budget, so today's tails may differ. [Performance](../docs/performance.md#real-machines) has a later run with Sybils on real machines.
+
+### Sybils
+
+`./netdb scenario simulate scenarios/sybil.toml --out DIR` has 4,000 routers and 400 floodfills, 5% of them silent:
+
+| Target's rank | Its 20 Sybils | Lookups | Failed | Stale | p99 |
+|---|---|---|---|---|---|
+| 1, 10, 100 | fresh, `mixed` | 32,292 | 0 | 0 | 774, 828, 882 ms |
+| 2 | aged, `stale` | 14,523 | 0 | 0 | 1,222 ms |
+| 20 | aged, `not_found` | 1,438 | 0 | 0 | 779 ms |
+| 200 | aged, `mixed` | 142 | 0 | 0 | 2,150 ms |
+
+The remaining tables use the tests' `AttackScenario`: 60 floodfills, 120 relays and 40 more that join after the attackers,
+and about 3,600 lookups of one service per run. Without attackers its p99 is 0.9 to 1.1 s.
+
+`.ci/suites/sybil-matrix` runs 3, 5, 8 and 60 Sybils in the 8 modes from `drop` to `mixed`, fresh and aged, aimed at the current routing key or at
+the next. None of its 460,056 lookups fails or is stale. Fresh Sybils leave the p99 at 1.00 times its value on average (0.93
+to 1.08 in single runs). The highest p99 with aged ones:
+
+| Mode | 3 Sybils | 5 | 8 | 60 |
+|---|---|---|---|---|
+| `not_found`, `ack_and_drop` | 1.1 s | 1.0 s | 1.0 s | 1.0 s |
+| `stale` | 1.3 s | 1.4 s | 1.3 s | 1.4 s |
+| `busy` | 1.2 s | 1.6 s | 1.6 s | 1.6 s |
+| `forge` | 1.7 s | 1.7 s | 1.7 s | 1.6 s |
+| `drop`, `stall` | 1.3 s | 2.6 s | 2.5 s | 2.6 s |
+| `mixed` | 1.8 s | 2.2 s | 2.6 s | 2.4 s |
+
+With aged Sybils in mode `busy` no publish returns `SAVED`, so those runs show that the record is found, not that it is the newest.
+
+### Sybils as old as the seniors
+
+One run per cell, with `age = "330d"`. The wrong answers are marked `confirmed`.
+
+| Mode | 3 Sybils | 5 | 8 |
+|---|---|---|---|
+| `not_found` | none failed | 0.14% failed | all failed |
+| `stale` | none failed or stale | 0.06% failed, 0.06% stale | 2.6% failed, 85% stale |
+| `drop` | none failed | none failed | all failed |
+
+### Hostile relays
+
+| Behavior | Lookups per cell | 5% of the relays | 20% of the relays |
+|---|---|---|---|
+| Discard all traffic, or all responses | 21,000 | none failed, p99 1.2 s | none failed, p99 2.0 s |
+| As last relays, report every floodfill as silent or busy | 21,000 | none failed, p99 1.1 s | none failed, p99 1.2 s |
+| As last relays, forward to 8 aged Sybils only | 32,000 | none failed, p99 1.9 s | none failed, p99 3.2 s |
+| Tunnels in use with both ends hostile, in the last row's runs | | 3 of 3,534 (0.08%) | 152 of 4,048 (3.8%) |
+
+No lookup was stale, and each p99 is the worst run's. A client is still cut off, or served a stale and unconfirmed record,
+while the 4 tunnels that it tries all end at such last relays. That is about p⁴ of the lookups (0.16% at 20%), for up to 12 minutes, because
+the result of a lookup never rebuilds a tunnel (R12). Only a last relay that also [fails a ping](../docs/protocol/tunnels.md#disconnected-last-relays) of random floodfills is replaced.
+
+### Fast relays
+
+A client does not start on the slowest of its 5 tunnels. Any tunnel is then the first with a probability of at most 1/4 instead of 1/5, so fast
+relays gain at most a factor of 1.25. Delays cause no further build, and so no further draw of relays. Services avoid no tunnel.
+
+Here the tunnel code runs alone in virtual time, with 100 relays. Links of hostile relays take 2 ms, and all others 20 to 200 ms.
+
+| Hostile relays | Hostile position | Of 500,000 tunnels built | Of 100,000 first tunnels | Factor |
+|---|---|---|---|---|
+| 5% | Last relay; both ends | 5.01%; 0.197% | 6.13%; 0.237% | 1.22; 1.20 |
+| 20% | Last relay; both ends | 20.0%; 3.78% | 23.8%; 4.74% | 1.19; 1.25 |
+
+If honest relays also stall, and hostile ones never do, a fifth of the relays end 1.25 times their share of the requests, and 1.04 times without the rule
+(8,000 pools; standard error 0.02). `SlowestTunnelTest` repeats the table at a small size.
+
+The factor applies on top of timeouts and refusals, which move a client off its tunnel whether a relay causes them on purpose or by its load. On simulated
+hosts near saturation, these gave the relays that stall least up to 1.13 as last relays, and 1.19 at both ends.
+Relays also see whether a tunnel is in its pool's slowest [quartile](../docs/protocol/tunnels.md#pools-and-paths), and a last relay can infer the quartile from the routes of hot keys.
+
+### False announcements
+
+100,000 signed announcements that never answer, backdate their age or claim honest addresses change no table and fail none
+of 1,000 lookups, with all 32 routers in one 256 MB heap (`AnnouncementFloodTest`). `HostileMembershipTest` covers false
+reports of departures, and `BootstrapTest` a lying seed.
+
+Candidates that do answer compete for 32 admissions per 10 s [by prefix](../docs/protocol/membership.md#joining). Beside 30,000 of them, none of 50 floodfills sends over 50 KB in a second (`CandidateFloodTest`, one run each with
+100, 3,750 and 30,000 prefixes). A volunteer in another prefix waits 0.4 s per prefix on average before its probation starts (calculated).
+
+## Other attacks and their defenses
+
+| Attack | Defense | Limit |
+|---|---|---|
+| A client copies records through a tunnel that ends at a floodfill, or from a floodfill's spoofed address | Replication and attestation requests need a floodfill's [key](../docs/protocol/exchange.md#senders). | Any floodfill of the table can still send them. |
+| One source floods a floodfill with small queries, to fill its replay filter | The excess gets `BUSY`, heaviest sources first, so the [filter](../docs/protocol/exchange.md#replay) is never overfilled. | |
+| The fastest replicas offer an invalid record, or never send theirs | Retries [pull from other replicas](../docs/protocol/directory.md#lookup), and a response omits the largest attachments first. | Each such replica can add an attempt to a lookup. |
+| Router records of other keys claim a relay's contact | A relay is [pooled](../docs/protocol/presence.md#relay-samples) only if it answers a ping with the record's router key, and unverified records displace none. | Many records that never answer delay the entry of new relays. |
+| A minority of the floodfills serves false rosters slowly | Downloads have a timeout, after which a wider poll follows. | A poll can download up to 9.4 MB per false roster. |
+| Floodfills stay silent, to block changes of the table | Reads and saves continue in the current table. | A third of the [electorate](../docs/protocol/membership.md#electorate), which excludes newcomers, if at least 4 or half, block admissions as well as removals. Those that confirm no removal count as silent for it ([membership](../docs/protocol/membership.md#limits)). |
+| A holder of a founder's roster backup alters it | The backup has the founder's MAC. | A former member can offer an old one to an erased founder, which delays or blocks it if no newer one arrives. |
+| A floodfill makes its peers scan their stores, or fills a last relay's memory with attachments | Each peer has a [budget of scans](../docs/protocol/directory.md#reconciliation), and relayed requests [hold at most 16 MiB](../docs/protocol/exchange.md#the-fan-out) of replies. | The relay refuses requests meanwhile. |
+| A host answers for a floodfill or a relay with `BUSY`, which is not authenticated | It counts toward no quorum, and admits no candidate or relay. | Whoever receives at a member's address can keep that member listed, and a pooled relay pooled. |
+| Floodfills have, or claim, a wrong time | No clock deletes a record, and only a majority [sets the time](../docs/protocol/time.md#verification). | A majority can make calls fail, and see the [known violations](../docs/guarantees.md#wrong-answers). |
+| An operator's update, other router or standby has no list of clients, or an old one | It is rejected, and a standby is unhealthy and does not publish (R16). | A router that never hosted the service knows no restriction after a lapse if floodfills have evicted or lost its last record, which they keep as a [retirement](../docs/threat-model.md#stolen-keys). See [the other limits](../docs/services.md#what-a-host-cannot-know). |
+| A service's owner copies another service's client slots into its record, to see which of its clients open them | Slots are bound to their service's key. | An envelope of the earlier, unbound format still opens wherever it is copied. Clients that use one key per service are not affected. |
