@@ -46,3 +46,18 @@ The other excuses follow, and each is a documented limit. The last two were adde
 ## Not covered
 
 Several services on one router, lost or restored disks, clock steps, hostile routers, watches, the HTTP layer and SQLite. The test repeats `Router`'s wiring of the hosting classes.
+
+## Steps and checks
+
+`HostingModelTest` runs the classes that host a service, from `ServiceRegistry` and `Publication` down to the replicas, on a `SimulatedNetwork` of 10
+floodfills, 3 hosts and a reader. Each seed draws 60 steps from its own subset of these:
+
+| Kind | Steps |
+|---|---|
+| Calls | Single publishes, registrations, publications, updates, bursts, withdrawals and closes, as a primary or a standby, with any key issued so far and any list of 3 clients |
+| Time | New delegations, expiring keys and entry points, rotations, and lapses beyond the retention |
+| Faults | Lost or late lookups and stores, datagram loss, partitions, pauses, suspends, crashes that lose unsynced writes, failing and slow disks, and clock errors within the skew |
+
+It records every call, signature, stored copy, result and lookup. `HostingOracle` then checks its `Rule`s, for which it orders the records by real time and never
+compares versions. It excuses only documented limits, such as [what a host cannot know](../docs/services.md#what-a-host-cannot-know), and prints how often. A failure prints its seed and its history.
+The hosts' `state.db` is a model, and no router is hostile or loses its disk.

@@ -127,3 +127,17 @@ switched each off, and measured the 40 s after the crash:
 
 No change is the cause: a run either saturates some hosts for good or does not, and one run cannot tell two variants apart. Nor does any of them gain much here. Before the crash,
 the p99 was 1,933 and 1,802 ms with all five, and 1,892 and 1,860 without. They rank tunnels by their minimum round trip, which a stalling relay does not raise.
+
+## Fitted values
+
+These values match runs on real sockets; [the journal](processor-model.md) has the curves. The model has no
+garbage collector apart from `stalls`, and no cost for wake-ups, timers, disks or scans of a store. It is too optimistic just below saturation,
+and when a partition heals.
+
+| Hardware | `datagram_us` | `key_agreement_us` | `speed_ratio` | `cold_factor` |
+|---|---|---|---|---|
+| Many routers in one process, on virtual AMD EPYC cores | 22 | 45 | 1 | 4.5 |
+| One-core virtual machines with a tunnelled network | 150 | 60 | 2 | 3.5 |
+
+`virtual-machines.toml` is fitted to [the run of 60,000 routers](../docs/performance.md#real-machines) at a sixteenth of its size. Two of three seeds are
+within 10% of that run's p50 and p99; in the third, hosts saturate. Compare variants on several seeds.

@@ -208,3 +208,52 @@ The gain of each fix in failures per seed was not measured.
 
 **Open.** In 1295 a partition then broke all tunnels, and the first fallback tunnel took 6.5 s. A recent late answer delayed the
 probes of the other tunnels by 1.5 s, and fallback builds began 1 s after the ordinary ones.
+
+## Fault patterns by seed
+
+The seed modulo 8
+selects the faults. In each block of 32 seeds, the first 8 use the first table, the next 8 the third, and the last 16 the second.
+Seeds up to 256 use the first table in place of the third. Above 256, odd blocks of 32
+seeds give half of the services delegated keys, and half authorized clients.
+
+| Seed mod 8 | Pattern | Faults |
+|---|---|---|
+| 0 | `MOVING_FAULTS` | Crashes with any disk, pauses, partitions and misbehavior, on at most 2 floodfills at a time |
+| 1 | `MEMBERSHIP_CHANGES` | Floodfills join, are removed and return while services publish at 8 times the rate |
+| 2 | `ROLLING_RESTART` | Random floodfills restart one after another, with any disk |
+| 3 | `EVEN_SPLIT` | Half of the routers or floodfills are cut off for 75 to 140 s |
+| 4 | `SMALL_NETWORK` | Moving faults among 3 to 8 floodfills |
+| 5 | `ROTATION` | Moving faults while every routing key rotates |
+| 6 | `MASS_OUTAGE` | Overlapping crashes, pauses and partitions of 3 to 8 replicas of one key |
+| 7 | `HOSTILE_REPLICAS` | Up to 2 replicas of the top key and up to 2 relays misbehave |
+
+| Seed mod 8 | Pattern | Faults, aimed at the most popular key |
+|---|---|---|
+| 0 | `LOST_DISKS` | Most of its closest restart with empty or old disks while its other replicas are paused |
+| 1 | `REMOVED_REPLICAS` | All its replicas pause past their removal while their successors restart in pairs |
+| 2 | `HIDDEN_SAVE` | Some replicas are cut off during publishes, and the others stop as the partition heals |
+| 3 | `SMALL_STORES` | Replicas are wiped in turn, with `max_record_count` 20 to 60% above the number of keys |
+| 4 | `CLOCK_STEPS` | The clocks of its publisher and of random routers step by 5 s to 2 h, in either direction |
+| 5 | `SUSPENDS` | Its publisher, some relays and up to 7 replicas are suspended for up to 80 s |
+| 6 | `UPLINK_SURGE` | Up to 30 times the lookups and 20 times the publishes, on uplinks from 32 KB/s |
+| 7 | `PROCESSOR_SURGE` | The same surges on 3 to 6 one-core hosts |
+
+| Seed mod 8 | Pattern | Faults that many routers share |
+|---|---|---|
+| 0 | `SHARED_CLOCK_STEP` | A minority of the floodfills, and up to all relays, step their clocks by one offset of 25 s to 2 h, in either direction. Any number of the other floodfills are paused or cut off, and some restart on the wrong clock. |
+| 4 | `MAJORITY_CLOCK_STEP` | The same with half or more of the floodfills |
+| 1, 5 | `ROLLBACK` | 4 to 8 of the top key's closest crash 0.3 to 15 s after a save, and restart from backups of any age. Its other replicas, or all other floodfills, are usually paused or cut off. |
+| 2 | `RETIRED_KEY` | The top service moves to a new delegation. 4 to 8 of its closest restart empty while the others are paused or cut off for 70 to 115 s, and the retired key publishes. |
+| 6 | `LAPSED_SERVICE` | The top service moves to a new delegation and stops. The retired key publishes until minutes after the last record has expired, while readers may restart. |
+| 3, 7 | `COMBINED` | A minority's clock step, a rollback and a retired key, at independent times |
+
+Above seed 1,000,000, the last 8 seeds of each block use this table in place of the second:
+
+| Seed mod 3 | Pattern | Changes of members |
+|---|---|---|
+| 0 | `GROWTH_DURING_PARTITION` | 2 to 6 volunteers are due while 35 to 50% of the routers are cut off for 130 to 190 s |
+| 1 | `OPT_OUTS` | Up to all but 3 floodfills opt out together. Half of the routers may be cut off around their removal, while relays restart. |
+| 2 | `ERASED_FOUNDERS` | 60 to 100% of the founders of a grown network restart with empty or old disks, and new routers join |
+
+Above seed 10,000,000, hostile routers also draw the modes `invalid_attachment`, `false_roster` and `claim_contacts`. `GROWTH_DURING_PARTITION` then cuts off
+45% of the routers of a network with 9 to 13 floodfills for 190 to 225 s, and 4 to 12 volunteers join the other side.
