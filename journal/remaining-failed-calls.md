@@ -133,7 +133,7 @@ Here calls end `BUSY` or `UNAVAILABLE` inside the precondition.
 |---|---|
 | `redwater.toml` on 1,000 one-core machines | 18 calls, beside 28.8 million lookups; see [performance](../docs/performance.md#real-machines). |
 | A sudden crowd on very slow replicas, with 15% faulty floodfills, or while false crowds exhaust the [limit of pushes](../docs/protocol/attestation.md#sudden-crowds) | Some lookups fail for up to 10 s. |
-| Busy keys saturate their replicas, on machines with little reserve | Lasting failures of 0.2% of the lookups, in 1 of 5 seeds; see [overload](../docs/overload.md#1000-simulated-machines). |
+| Busy keys saturate their replicas, on machines with little reserve | Lasting failures of 0.2% of the lookups, in 1 of 5 seeds; see [overload](overload-on-sockets.md#1000-simulated-machines). |
 | All one-core machines start together under full load | Lookups fail for about 30 s, and publishes for longer; see [performance](../docs/performance.md#real-machines). |
 | Many aged Sybils arrive at once, on one-core machines | 3 calls; see [performance](../docs/performance.md#real-machines). |
 | A partition leaves a reader with one floodfill and few relays | In 1 of 200 seeds, its first tunnel came too late. |
@@ -149,8 +149,8 @@ Here calls end `BUSY` or `UNAVAILABLE` inside the precondition.
 | A flash crowd and 300 times the stores fill the uplinks of all floodfills | 4 of 80,000 lookups and 18 of 3,017 publishes in `hot-key-overload.toml` with seeds 1 to 6, without a violation. |
 | A surge ends, on thin and lossy uplinks | 19 lookups that began in the next 5 s, in [one simulation](bugs/I-46-busy-after-a-surge.md). |
 | A surge leaves most services waiting to publish, on busy processors | Publishes fail for 50 s, in [two simulations](bugs/I-21-publish-backlog.md). |
-| A surge ends, on real sockets | 1 call in each of 2 of 24 runs; see [overload](../docs/overload.md#real-sockets). |
-| A partition heals after a store surge, on real sockets | 1, 18 and 112 violations in three runs of `store-surge.toml` on shared hosts; see [overload](../docs/overload.md#real-sockets). |
+| A surge ends, on real sockets | 1 call in each of 2 of 24 runs; see [overload](overload-on-sockets.md#real-sockets). |
+| A partition heals after a store surge, on real sockets | 1, 18 and 112 violations in three runs of `store-surge.toml` on shared hosts; see [overload](overload-on-sockets.md#real-sockets). |
 | The calling router's whole process is paused or starved at a call's deadline | The result [comes when it runs again](bugs/I-48-late-calls.md). |
 
 Of 3,500 unseen seeds of `netdb scenario explore`, 9 had violations: 6 of 2,500 from 20,000,001 on `61c2c3a4`, and 3 of 1,000 from 21,000,001 on `a7a57023`. Five failed calls, and four had saves without the quorum that the checker expected.
