@@ -7,6 +7,18 @@ the AOT cache.
 All figures come from a 32-core virtual machine that other work kept at a load average of 17 to 75. Memory figures are
 little affected by that. Times are pessimistic, and good only for comparing variants.
 
+## The options in 0.2.0
+
+| Commands | JVM settings |
+|---|---|
+| `router`, `join` | Serial collector; the heap grows from 32 MiB to at most 256 MiB; C2 with limited inlining, lower thresholds and trap limits of 0; transparent huge pages |
+| `scenario run-host` with one thread | The same, with a heap of up to 70% of the machine's memory |
+| `scenario run` | A router's thresholds and trap limits; Shenandoah collector; the heap takes 20% of the machine's memory from the start |
+| other `scenario` commands | Parallel collector; up to 70% of the machine's memory. The young generation of `run-host` takes 10% |
+| all others | Serial collector, C1 compiler only |
+
+The class data archive is an AOT cache on JDK 25 or newer, otherwise AppCDS.
+
 ## Resident memory
 
 Workload: a devnet of 8 floodfills and 1 relay, and sequential HTTP lookups of one service for 50 s, at 80 to 150 a
