@@ -54,3 +54,23 @@ there; we had worked around that for the devnet alone.
 
 Unpacking into the data directory fails where it is mounted `noexec`, and silencing the logger keeps the leak. So each process
 loads the library from a directory of its own, and deletes it at once.
+
+## An independent check of the conversion and the batches
+
+All on real processes, one run each. [Bug 920](bugs/920-reduced-heap.md) has the runs with small heaps.
+
+| Check | Result |
+|---|---|
+| `SIGKILL` at 14 calls of `fsync` or `ftruncate` in the conversion of a directory that a killed `604155f5` had left | The next start had all 318 rows of records, retirements and registrations. |
+| A directory of schema 3 on a disk with 0 to 420 KiB free, 5 cases | It started, wrote once there was space, and lost no row. A postponed conversion ran at the next start. |
+| Two directories of `a3fc785` | All rows were unchanged. |
+| Files after each kill and each full disk | None had the key of a withdrawn service, and every database file was private. The journals are in the data directory. |
+| An upgrade of a whole network, then a restore of a backup from before it, from `604155f5` and from schema 3 | 150 of 150 records were found each time, and no router reported a restored disk after the upgrade. |
+| `SIGKILL` of all 4 floodfills under 24 concurrent publishers, 9 times | All 1,474 saves were found afterwards. In the 4 kills with a count of copies, each save was on at least 3 disks. |
+| Full stores in heaps of 48 MiB | A new key was `BUSY`; a renewal and a retirement were saved. |
+| `rollbacks` of `promise-check`, seed 7, on 3 cores | No wrong answer or lost record. On `8100fc3a` one lookup was `BUSY` inside promise 1, while restored replicas began a second catch-up as in bug 930. With that bug's fix it passed. |
+
+Two costs remain:
+
+- The conversion builds the new file in memory, and the process keeps that memory until it exits: 581 instead of 379 MiB resident, for a file of about 135 MB.
+- After a kill in the conversion, `netdb backup` can fail with `SQLITE_READONLY_ROLLBACK` until the router has started once, because it opens the files read-only.
