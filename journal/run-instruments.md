@@ -55,3 +55,10 @@ reproduced. The real hosts had about 100,000 failed lookups each, and some lost 
 
 A run with excused failures could have failed, but its exit code says whether a promise was broken, and scenarios that overload or partition a network
 rely on that. So it has a third level, `degraded`, and the counts come first.
+
+## Method of the echoes
+
+On sockets, `measured_baseline_latency_ms` is the same round trip, made by bare echoes during the run, also for each segment. Echoes use the
+routers' sockets, event loops and link delays, but no fault, NAT, loss or uplink limit of the scenario applies, and they count as no traffic.
+Their rate is 2% of `lookups_per_second`, and at least 5 a second. Besides `p50` and `p99` of those that returned, it has `echo_count`,
+`lost_count` (not back within 10 s) and `excess`: the `mean`, `p50` and `p99` of what the machines added to each echo's own link delays.

@@ -52,3 +52,8 @@ One build's runs differ by up to 20%, so the CPU times cannot resolve the 2% tha
 
 A simulation of 1,000 routers with loss, a flash crowd and a crash gave the same report with and without tracing, apart from the breakdown,
 in 82 and 83 s of CPU. Under a surge with 79,277 failed lookups, and with unreliable relays, no band had 0.01% unexplained.
+
+## What the breakdown includes and costs
+
+Further attempts, cell repair, timeouts and a proxy's parts include the queueing within them. On sockets the testbed appends up to 109 bytes
+to each datagram, which count as no traffic.
