@@ -20,3 +20,17 @@ of a busy host, without the launcher's class data archive. `ApiClient` now opens
 
 The proof needs no token, so it allows offline guessing. That is harmless for the generated 256-bit token, but not for a
 guessable one that an operator wrote.
+
+## Attacks on a router's host
+
+| Attack | Defense | Limit |
+|---|---|---|
+| A peer names or spoofs a loopback or private address, to reach services behind the router's firewall | On a public network, routers use only [public addresses](../docs/configuration.md). | Other UDP ports of public addresses, the host's own included, can receive protocol datagrams. |
+| A peer names or spoofs unused addresses on the router's subnet, so that datagrams waiting for ARP fill the send buffer | A socket that accepts no datagram for 10 ms is replaced by a new one on the same port. | Each replacement loses the datagrams not yet read. On a subnet larger than the kernel's neighbor table, such as an IPv6 /64, a peer can still fill that table. |
+| A peer uses up a router's monthly quota | None: the provider counts that traffic too. | The router stops serving, which shows its total traffic, and a floodfill loses its age. Seniors should have no quota. |
+| A web page probes for a router on its visitor's host | Responses forbid embedding, and an unlisted host name is refused. | A page can still time how fast a connection to the port fails. |
+| A local process fills the API's connections | Those without the token are displaced first. | |
+| A client without the token sends requests and reads no response | Its bodies are discarded, and all such clients share 256 pipelined requests. | It can deny pipelining to other clients without the token. |
+| A client without the token reads health, metrics or the console | They show no IP address, service address or looked-up key. | They show the router's activity. |
+| A local process listens on the API port | Commands [authenticate the router](../docs/http-api.md#authenticating-the-router) before they send the token or a request. | Other clients must do so themselves. |
+| Someone reads the data directory after a service was withdrawn | The withdrawal, and every start, rewrites `state.db` and truncates its log. | Backups, snapshots, swap and the file system's free blocks may keep the key. With a restricted service's address, `state.db` shows that the router has hosted it, and when it last saw its record. It also keeps, without a time limit, a keyed hash for each delegated service that an identity has read, which that identity's secret and the address reveal. Encrypt the disk. |
