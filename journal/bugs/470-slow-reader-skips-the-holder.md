@@ -17,6 +17,14 @@ Refusing the provisional read would fail lookups inside promise 1, where the mis
 | The longer limit, and awaiting sent attempts | 1 of 3. Pipelining needed a response to an attempt that had asked all replicas, which came after 4.6 s. |
 | Pipelining from the second attempt too | 11 of 12 |
 
+**Cost.** In these runs 22 of 24 floodfills restart together and the other 2 stay down, so that most reads are provisional until their removal. One run each, of about 800 lookups, on 604155f5 and with the fix:
+
+| Round trip of a link | Failed lookups | Median lookup | Datagrams per lookup |
+|---|---|---|---|
+| 20 to 200 ms | 2, then 0 | 511 ms, then 500 | 162, then 172 |
+| 200 to 400 ms | 13, then 12 | 3,391 ms, then 3,791 | 151, then 199 |
+| 300 to 600 ms | 28, then 22 | 4,796 ms, then 7,651 | 161, then 221 |
+
 **Still open.** In the failing run the pool had shrunk to 2 tunnels, neither of which reached the holder; why was not traced. By calculation, tunnels of over 2.7 s leave no time for a search.
 
 **Not traced.** On loopback, the same tester saw 1 of 6 readers, and 2 of 20 identities in another run, get stale answers for nearly every key. That fits pools in which no tunnel can ask the holder, but the paths were not inspected.
