@@ -57,7 +57,7 @@ One run each, with default settings, on 3 cores that 9 to 11 routers shared, unl
 
 ## What remains
 
-- Each connection with the token may send a batch of 16 MiB, and nothing limits their sum (not run).
+- Each connection with the token may send a batch of 16 MiB, and nothing limits their sum. A router without services parsed 8 at once.
 - The services of a batch renew within a few minutes of each other for days, since each interval varies by only 17 s. The peak is at most 167 a second (calculated).
 - A floodfill's store and the services each take their share of the whole heap, so a router that fills both can exhaust it.
 - A failed withdrawal of a batch is not repeated, as for a single call: the key is erased by then.
