@@ -68,12 +68,25 @@ An idle network of 100 floodfills and 40 relays sends 5.66 instead of 5.43 datag
   a share of the budget, counts continue to a proof, and evidence lasts 4 minutes instead of 2. These were not measured one by one.
 - **Reusing `CHECK_REMOVAL`** would let preparations for silence count, which do not wait for a lease, and a refused eviction would block removals like a partition.
 
+## Independent tests
+
+| Test | Result |
+|---|---|
+| One of 20 simulated floodfills has a store that is over half full, or full, or a full disk | It was convicted: [bug 940](bugs/940-full-stores-failed-audits.md). |
+| One peer gets a false report about it twice a minute, for 22 minutes, while it has writes of 8 s, pauses of 8 s, partitions of 10 s, restarts, erased disks, or a clock that is wrong or steps by 15 minutes | No eviction, one run each. |
+| Its disk completes no write | It counts as overloaded. With a `service_lifetime` of 20 minutes, 13 of 19 convict it. It was not evicted in 22 minutes. |
+| All relays frame 6 of a key's 8 closest, among 26 floodfills, in 8 runs | Evicted after 170 to 228 s. All 1,530 lookups found the latest save, also those of the evicted. Every save was on half of the closest. 64 of 384 publishes were `UNAVAILABLE`. |
+| A devnet of 20 floodfill processes for 16 minutes, before the fix of bug 940. One has `max_record_count = 4`, one cannot write its files, one is stopped for 8 of every 10 s, and one uses up its quota. | No eviction and no wrong answer. The last left the table, as it should. The stopped one sometimes reported that `state.db` cannot be written. |
+| 3 of 24 floodfills drop requests, on loopback sockets in one process | Evicted; no failed call or violation. |
+| 80 of 400 simulated floodfills drop requests | Evicted within 510 s; no failed call or violation. A floodfill sent 6.9 membership queries a second on average. |
+| `silent-20.toml` with seed 7, stopped after 540 s | 125 of 51,218 lookups had failed, at a constant rate. |
+
 ## What remains
 
 - A floodfill sees in the gossip that it is suspected, and can serve until the audits have passed. Last relays can warn it too, since an audit's targets are not one key's replicas.
 - The audit of a reported member stores a record, but a survey does not. So a floodfill that refuses stores, and gets its records by reconciliation, is never suspected.
 - Floodfills that remove a member first list it again if two polls precede the others' removal. In `silent-20.toml` that undid 5% of the removals.
-- No eviction has run on real processes. On real machines, `redwater-limits.toml` sent 127,813 audit queries, of which 341 failed, and evicted no honest or evasive floodfill.
+- No eviction has run on separate processes. On real machines, `redwater-limits.toml` sent 127,813 audit queries, of which 341 failed, and evicted no honest or evasive floodfill.
 
 ## All steps of an eviction
 

@@ -230,6 +230,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (open)](900-captured-late-proxies.md)
 - [Bug 920: a floodfill restarts with a smaller heap than its data needs (partly fixed)](920-reduced-heap.md)
 - [Bug 930: a source's later restore revoked a catch-up](930-later-restore-revokes-catch-up.md)
+- [Bug 940: honest floodfills with full stores failed audits](940-full-stores-failed-audits.md)
 - [Bug I-21: retried publishes keep processors full after a surge (open)](I-21-publish-backlog.md)
 - [Bug I-22: a restart under load does not recover beside a slow host (open)](I-22-restart-with-a-slow-host.md)
 - [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](I-23-restarts-delete-nothing.md)
