@@ -25,6 +25,9 @@ Refusing the provisional read would fail lookups inside promise 1, where the mis
 | 200 to 400 ms | 13, then 12 | 3,391 ms, then 3,791 | 151, then 199 |
 | 300 to 600 ms | 28, then 22 | 4,796 ms, then 7,651 | 161, then 221 |
 
+Random seed 856 restores 4 of 5 floodfills while the fifth is paused for 30 s, so that no reader can reach a holder (bug 22). With three seeds of that scenario, 604155f5 gives 194 wrong answers, 34 of them
+`NOT_FOUND`, and 115 failed lookups. The build with this fix gives 205, 116 and 194. The likely cause is that lookups now wait longer, until the restored record has expired; that was not traced or bisected.
+
 **Still open.** In the failing run the pool had shrunk to 2 tunnels, neither of which reached the holder; why was not traced. By calculation, tunnels of over 2.7 s leave no time for a search.
 
 **Not traced.** On loopback, the same tester saw 1 of 6 readers, and 2 of 20 identities in another run, get stale answers for nearly every key. That fits pools in which no tunnel can ask the holder, but the paths were not inspected.
