@@ -287,12 +287,36 @@ A million services took 2,500 publishes a second. Their setup ended on half of t
 
 **Question.** Does the partial fix of bug 691 end the overload that the aged Sybils caused? The simulator reproduces it only with an injected pause, and not with that placement.
 
+One run of `8100fc3a` with the same seed and setup, on other machines, held for 228 core-hours. They lost 9% of their time to the hypervisor at the median, against 3% before. No answer was wrong, and no service lapsed.
+
+| From s | Phase | p50; p99 of successes | Times the limit of 674 ms | Echoes' p99 | Failed lookups; publishes | `b5e5a1d3`: p99; echoes; failed lookups |
+|---|---|---|---|---|---|---|
+| 0 | Silent floodfills and churn | 532; 1,040 | 1.54 | 1,057 | 0; 0 | 889; 806; 0 |
+| 120 | Fresh Sybils | 528; 1,049 | 1.56 | 1,023 | 19; 4 | 909; 802; 0 |
+| 360 | Rotation | 522; 1,032 | 1.53 | 973 | 46; 2 | 971; 839; 83 |
+| 400 | Aged Sybils | 541; **2,425** | 3.60 | 1,317 | **10,834; 3,421** | 2,884; 1,143; 9,210 |
+
+**The answer is no.** The overload ends after 65 s instead of 90, but fails more lookups, 5,321 of them of rank 2. 1,127 failed or late calls were violations. In the setup 1,837 publishes failed, instead of about 42,000.
+
+The hosts' counters for 400 to 450 s, against 300 to 350 s, give two leads that the simulated scenarios do not have:
+
+| Per second | Whole network | The busiest host |
+|---|---|---|
+| Store queries | 5,244 to 13,067 | 16 to 284 |
+| Stored claims | 220 to 1,679 | 0 to 79 |
+| `NOT_READY` replies | 9 to 1,835 | 0 to 1,089 |
+| Attestation queries | 3,897 to 9,347 | 0 to 352 |
+| Lookup queries | Under 1.6 times | 328 to 1,631 |
+
+- The region's replicas get 5 to 40 times their usual stores, with a signature check each. We did not find out whose they are.
+- Most `NOT_READY` replies, which cause retries, came from one host, so a replica there was probably in a gap. That host did 1,148 key agreements a second.
+
+58,530 of 442,185 audits failed, presumably those of the Sybils, but no floodfill was evicted.
+
 ## What stands in the way, largest first
 
-1. **Aged Sybils beside hot keys** overload their seniors: the only phase on one-core machines that misses 1,000 ms. Reproduce it in the simulator with `redwater-half.toml` and a processor model, then turn off the three suspects singly.
-2. **After a crash,** the p99 is about 1.9 s where the machines do not saturate. About 1,000 ms of its tail is the first attempt on a dead tunnel, and 500 a read that needs a second tunnel. Keys without a quorum fail until they are repaired.
-3. **Saturation.** The longer slack and the pipelines add datagrams when machines are nearly full; see the fourth cluster's seed 22.
-4. **Stalling hosts.** The peak is at 1.10 to 1.16 times the echoes' p99. [An oracle for the choice of tunnels](stalling-hosts.md) would gain only about 40 ms more.
-5. **A sudden crowd** no longer fails lookups in the simulator, but its p99 is 2 to 3 s.
-6. **CPU:** a machine saturates between 75,000 and 116,000 lookups a second for the network. Our event loops are about half of its busy time; most of the rest is the tunnelled network, which no change of ours can remove except by
-   sending fewer datagrams.
+1. **Aged Sybils beside hot keys** overload the region's replicas on one-core machines (bug 691). Start from the two leads above.
+2. **After a crash,** the p99 is about 1.9 s until the removals. About 1,000 ms of its tail is the first attempt on a dead tunnel, and 500 a read that needs a second tunnel. Keys without a quorum fail for about 4 minutes, and a renewal that is due then lapses.
+3. **Stalling and full hosts.** Outside those two cases and three times the peak, the p99 is 0.9 to 1.3 times that of bare echoes, except for 25 s after an overload. [An oracle for the choice of tunnels](stalling-hosts.md) would gain only about 40 ms.
+4. **A sudden crowd** saturates a few machines, which doubles the echoes' p99 too.
+5. **CPU:** the network saturates near 118,000 lookups a second. Our event loops are about half of a machine's busy time, and [their profile is flat](cpu-flat-profile.md). Most of the rest is the tunnelled network, which only fewer datagrams relieve.

@@ -77,3 +77,5 @@ more often. A host without the reserve to receive those stays saturated for 5 to
 `CapturedRegionTest.sybilsBesideSilentSeniorsFailNoLookup` is expected to fail.
 
 **Two attempts in turn for every cold key behind the Sybils,** which leaves the p99 near 1,200 ms on real machines. A client could see the cluster in its table and send both at once. That was not built, because it doubles the queries to the witnesses.
+
+**On real machines these changes did not suffice:** [the next run](../where-the-time-goes.md#500-one-core-machines-again) failed 10,834 lookups in 65 s, and shows two loads that these scenarios lack.

@@ -24,7 +24,7 @@ import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 
 /** A simulated network whose floodfills have a bandwidth limit, with a meter on every uplink and faults on every disk. */
 final class LimitedNetwork implements NodeCustomizer {
-    /** A small limit keeps the tests short. The figures in docs/overload.md use {@code -Dnetdb.test.bandwidth=128000}. */
+    /** A small limit keeps the tests short. The figures in the journal use {@code -Dnetdb.test.bandwidth=128000}. */
     static final int BYTES_PER_SECOND = Integer.getInteger("netdb.test.bandwidth", 32_000);
 
     static final int RELAY_COUNT = 60;
