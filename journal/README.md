@@ -19,6 +19,7 @@ each decision; [docs](../docs) has the current ones. The design decisions come f
 - [Obsolete versions at replicas and proxies](obsolete-versions.md)
 - [One fan-out with tiny replies and pulled attachments](exchange-fan-out.md)
 - [The last relay asks the fastest quorum](fastest-quorum.md)
+- [What audits, repairs and large stores cost the lookups](side-effects-on-lookups.md)
 - [What forms the tail of lookups](lookup-tail.md)
 - [Routes of hot keys, and the retry after a withdrawal](slow-tunnel-routes.md)
 - [One ephemeral key per tunnel, and smaller requests](query-sessions.md)
