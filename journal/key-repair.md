@@ -118,6 +118,7 @@ The simulator shows two regressions against `604155f5`, which passes both of the
 - **Bug 961.** One liar suffices to let a retired key repair: 4 seats miss a confirmed save, the liar discards it, and the honest holders are removed. The retired key's save is then confirmed.
   That needs 11 faulty seats, so promise 1 does not apply. But the precondition of confirmed answers allowed any number of replicas to be cut off, and has been corrected.
   A repair read that outvotes the 4 seats of the tolerated liars would have 9 seats, and repair nothing. `REPAIR_AND_LIAR` has no lost disks, so it opens no gap and checks only T10.
+  A fix that keeps the former promise, not built: a replica that is ready only by a repair says so in its replies, and results that need it are unconfirmed until its gap closes.
 
 `QuorumPolicyTest` now enumerates all sets of replicas, in every overlap of the groups and in networks of 3 to 7. Each repair read meets each wide save, and the faults that the guarantees tolerate leave a wide save.
 Beyond those, networks of up to 6 floodfills need no further replica, and those of 7 and 8 need one more than for an ordinary save.
