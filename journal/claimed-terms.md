@@ -313,7 +313,7 @@ In seed 1231 the older key had already sent its record, so it reported the retir
 
 Renewals, and a public service's claims within a generation, need no wide save. Without T11, T10 is unnecessary, so the two can be built last.
 
-- **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [I-53](bugs/I-53-refusals-that-safety-requires.md) that lose all replicas stay.
+- **With fewer than 5 surviving seats there is no repair.** The owner and a retired key then send the same messages to the same empty disks. So the expected failures of [1153](bugs/1153-refusals-that-safety-requires.md) that lose all replicas stay.
 - **A deposed host of a public service sends one more public record,** also after another host has saved a first list. No read returns it, but replicas receive it. That is the price of a renewal without a lookup, and a test shows it.
 - **Evicted retirements** bind no one, as in [bug 43](bugs/43-retired-key-works-again.md). A test shows that too.
 - **A granted claim of a new generation retires the older keys,** also if its host then fails. An unsaved record does so today.

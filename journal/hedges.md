@@ -49,7 +49,7 @@ that refund and 5% with it gave the same p99 (1,525 and 1,528 ms) and no failure
 | The hedge when the pool withdraws a tunnel | 2 | 4,016 ms | 54.9 |
 | The retry when the pool replaces a tunnel | 2 | 4,004 ms | 54.3 |
 
-None of them can go for free, although counts of 2 are weak evidence. Without the hedge when time runs out, the scenario of bug I-46 failed 235 instead of 277 lookups after its surge in 12 seeds, and at
+None of them can go for free, although counts of 2 are weak evidence. Without the hedge when time runs out, the scenario of bug 1146 failed 235 instead of 277 lookups after its surge in 12 seeds, and at
 3 times the load 1,073 instead of 1,160 in 60. So it costs where every run fails. It stays, because it [halved](calls-after-a-surge.md) the rare failures of milder surges, which we did not rerun.
 
 ## A host's lookup

@@ -1,6 +1,6 @@
 # Checks as strict as the promises
 
-A model's review of the history checker listed results that the promises forbid and that failed no run (I-63 to I-71). The histories of seeds 1 to 1,536, and of 48
+A model's review of the history checker listed results that the promises forbid and that failed no run (1163 to 1171). The histories of seeds 1 to 1,536, and of 48
 seeds of the membership patterns, were recorded once on `54e91ca0`, so that each change of the checker took 20 s to evaluate.
 
 ## What the data-loss excuse covered
@@ -19,14 +19,14 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 
 | Item | Before | Now |
 |---|---|---|
-| I-63 | The loss of every copy excused any answer. | It excuses failures only. The open case of [bug 22](bugs/22-restores-and-lost-copies.md) with empty disks would fail a run. |
-| I-64 | A rollback excused answers without an end, if a third of the floodfills had any fault. | Only while no floodfill that could know of the save has been connected. |
-| I-65 | One hostile replica, at any time, turned `wrong_answer` off. | Only while a third of the closest were faulty, and those answers are counted: 42, in 4 seeds. |
-| I-66 | Any expired higher version, or any two wrong clocks, excused a denial. | No expired unsaved version does, and the clocks must have the same step. The `SAVED` of a superseded version is wrong. |
-| I-67 | The history lacked the expiry of unsaved versions, so promise 4 skipped them. No `SAVED` was compared with acknowledgments. | Every signature has its expiry. `save_quorum` counts acknowledgments without the routers' code. |
-| I-68 | 10 s were checked only inside promise 1. Routers' publishes and lapses failed no run. | `late_call` covers every call. Routers' publishes count under `publish_availability`, and overload excuses no lapse. |
-| I-69 | A restored reader was allowed to forget everything. | It must remember what it accepted before its backup. |
-| I-71 | A false `REJECTED` of a publish counted only inside the precondition of availability. | It is a wrong answer unless a third of the seniors lie or have wrong clocks. |
+| 1163 | The loss of every copy excused any answer. | It excuses failures only. The open case of [bug 22](bugs/22-restores-and-lost-copies.md) with empty disks would fail a run. |
+| 1164 | A rollback excused answers without an end, if a third of the floodfills had any fault. | Only while no floodfill that could know of the save has been connected. |
+| 1165 | One hostile replica, at any time, turned `wrong_answer` off. | Only while a third of the closest were faulty, and those answers are counted: 42, in 4 seeds. |
+| 1166 | Any expired higher version, or any two wrong clocks, excused a denial. | No expired unsaved version does, and the clocks must have the same step. The `SAVED` of a superseded version is wrong. |
+| 1167 | The history lacked the expiry of unsaved versions, so promise 4 skipped them. No `SAVED` was compared with acknowledgments. | Every signature has its expiry. `save_quorum` counts acknowledgments without the routers' code. |
+| 1168 | 10 s were checked only inside promise 1. Routers' publishes and lapses failed no run. | `late_call` covers every call. Routers' publishes count under `publish_availability`, and overload excuses no lapse. |
+| 1169 | A restored reader was allowed to forget everything. | It must remember what it accepted before its backup. |
+| 1171 | A false `REJECTED` of a publish counted only inside the precondition of availability. | It is a wrong answer unless a third of the seniors lie or have wrong clocks. |
 | Retired keys | Not judged after a lapse. | Their `SAVED` and their records are always wrong. |
 | Resumed versions | The routers' `VersionTerms`, dated by the end of the call. | The checker's own rule, on the records' dates. |
 | Loss of all disks | Excused failures for a retention, also after an erasure in turn or a later save. | Only if a replica had no source, and until the next save. |
@@ -44,7 +44,7 @@ After that fix, 1,127 remain: 1,121 stale records and 6 `NOT_FOUND`, of which 1,
 
 ## Not changed
 
-- Promise 3's precondition (I-70), the other exceptions for failed calls and the overload model (I-71) equal the documents. They are wider than the original promises.
+- Promise 3's precondition (1170), the other exceptions for failed calls and the overload model (1171) equal the documents. They are wider than the original promises.
 - A reader that is ahead within the skew may deny a record that early, and one that is behind may accept it that late, since expiry is by the client's clock.
 - On several hosts, the content of a version from a killed publisher's last 3 s is in no history.
 - Health is not compared with the truth.
@@ -55,12 +55,12 @@ The [README](../docs/known-issues.md) has a row for each gap.
 
 | Gap | Test that is expected to fail |
 |---|---|
-| I-68, health | None. A history would have to record each router's health, and the checker a rule for the true one. |
-| I-69, a restored reader | `LostCopiesTest.restoredReaderAcceptsNoOlderVersion` shows the product's fault, which the checker passes. |
-| I-69, a killed publisher's last 3 s | None is possible: the content is in no history. |
-| I-71, the goodput floor is per host | `OverloadModelTest.rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered` |
-| I-74, `promise-check` counts an unread store as a holder | `test_store_that_is_never_read_is_no_holder`. None for a replaced store or a missing fsync, of which a history shows nothing. |
-| I-75, it exempts a caller for 5 s after its pause or clock step | `test_reader_must_succeed_once_its_pause_has_ended` |
+| 1168, health | None. A history would have to record each router's health, and the checker a rule for the true one. |
+| 1169, a restored reader | `LostCopiesTest.restoredReaderAcceptsNoOlderVersion` shows the product's fault, which the checker passes. |
+| 1169, a killed publisher's last 3 s | None is possible: the content is in no history. |
+| 1171, the goodput floor is per host | `OverloadModelTest.rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered` |
+| 1174, `promise-check` counts an unread store as a holder | `test_store_that_is_never_read_is_no_holder`. None for a replaced store or a missing fsync, of which a history shows nothing. |
+| 1175, it exempts a caller for 5 s after its pause or clock step | `test_reader_must_succeed_once_its_pause_has_ended` |
 
 ## Excused answers on `5a76ab4b`
 

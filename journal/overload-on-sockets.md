@@ -398,7 +398,7 @@ The scenario needs a heap of 24 GiB.
 | 260 µs a datagram | 0 | 874 ms | 25.5 |
 | 290 µs | 0 | 931 ms | 25.2 |
 | 290 µs, with seeds 13, 14 and 15, on `22e01853` | **440** in the ramp and its next 3 s; 0; 0 | 1,071, 915 and 1,137 ms | 25.3, 25.0 and 25.2 |
-| The same with [seed 11](bugs/I-37-proxies-keep-replicas-saturated.md), on `54e91ca0` with an earlier form of the proxies' backoff | **1,294** when it was stopped at second 110 of 150, and about 70 more a second | | |
+| The same with [seed 11](bugs/1137-proxies-keep-replicas-saturated.md), on `54e91ca0` with an earlier form of the proxies' backoff | **1,294** when it was stopped at second 110 of 150, and about 70 more a second | | |
 | 60,000 routers, with seeds 10 and 11 | 0 | 876 and 856 ms | 26.96 and 26.8 |
 | 2% of the hosts are 3 times too slow * | 0 | 1,067 ms | 25.7 |
 | 2% of the hosts lack a quarter of their links * | 0 | 1,032 ms | 26.0 |
@@ -464,4 +464,4 @@ the surge of lookups or the partition. The figures omit the setup, where cold JV
 | Another identity on the idle router | Its median was 1.01 to 1.27 times the usual. Its slowest call **missed** the target of twice the usual in 1 of 12 bursts, with 2.2 times. |
 
 The burst needs about 2 s of processor time on the router's loop while its JVM is cold. With a fifth of a core, a part of it ends `BUSY`.
-The journal has [the variants](lookup-bursts.md) and [runs with pauses](bugs/I-43-burst-on-a-paused-router.md).
+The journal has [the variants](lookup-bursts.md) and [runs with pauses](bugs/1143-burst-on-a-paused-router.md).

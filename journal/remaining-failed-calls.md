@@ -138,20 +138,20 @@ Here calls end `BUSY` or `UNAVAILABLE` inside the precondition.
 | Many aged Sybils arrive at once, on one-core machines | 3 calls; see [performance](../docs/performance.md#real-machines). |
 | A partition leaves a reader with one floodfill and few relays | In 1 of 200 seeds, its first tunnel came too late. |
 | A partition separates a router from its relays, on links of up to 400 ms | The median lookup takes 6.4 s, so a second fault can fail it. With 2% loss alone, none of 1,600 lookups failed. |
-| Relays crash in two waves, each just after the publisher's builds, on such links | The publish [fails](bugs/I-47-open-seeds.md). |
-| Both first hops answer probes and discard responses, on such links | Lookups [fail](bugs/I-50-hostile-and-refusing-relays.md) until the router leaves those hops. |
+| Relays crash in two waves, each just after the publisher's builds, on such links | The publish [fails](bugs/1147-open-seeds.md). |
+| Both first hops answer probes and discard responses, on such links | Lookups [fail](bugs/1150-hostile-and-refusing-relays.md) until the router leaves those hops. |
 | All of a pool's last relays reach only a few floodfills, or forward only pings | Its calls [fail](bugs/82-disconnected-last-relays.md) until the tunnels are replaced. |
 | All replicas of a key are restored, save a version, and only then get the proof of the restore | Its lookups, and a service's publishes, [fail](bugs/460-save-before-a-late-proof.md) for one retention from the proof. |
 | Many volunteers have joined one side of a long partition, which has at most half of the floodfills | Some publishes [fail](bugs/461-listing-by-half.md) while the floodfills disagree on them. |
 | Most replicas of a key are away for over 120 s, and return just after their delayed removal | A reader's lookups [fail](bugs/463-return-just-after-a-removal.md) until its next poll, up to 25 s after the removal. |
-| Each router of a network of 4 lags for a quarter of the time | Some publishes [end `BUSY`](bugs/I-49-smallest-network-with-lag.md). |
+| Each router of a network of 4 lags for a quarter of the time | Some publishes [end `BUSY`](bugs/1149-smallest-network-with-lag.md). |
 | 20,000 routers join at once | Their own lookups fail until they have joined, for up to 80 s on release 0.1.0. |
 | A flash crowd and 300 times the stores fill the uplinks of all floodfills | 4 of 80,000 lookups and 18 of 3,017 publishes in `hot-key-overload.toml` with seeds 1 to 6, without a violation. |
-| A surge ends, on thin and lossy uplinks | 19 lookups that began in the next 5 s, in [one simulation](bugs/I-46-busy-after-a-surge.md). |
-| A surge leaves most services waiting to publish, on busy processors | Publishes fail for 50 s, in [two simulations](bugs/I-21-publish-backlog.md). |
+| A surge ends, on thin and lossy uplinks | 19 lookups that began in the next 5 s, in [one simulation](bugs/1146-busy-after-a-surge.md). |
+| A surge leaves most services waiting to publish, on busy processors | Publishes fail for 50 s, in [two simulations](bugs/1121-publish-backlog.md). |
 | A surge ends, on real sockets | 1 call in each of 2 of 24 runs; see [overload](overload-on-sockets.md#real-sockets). |
 | A partition heals after a store surge, on real sockets | 1, 18 and 112 violations in three runs of `store-surge.toml` on shared hosts; see [overload](overload-on-sockets.md#real-sockets). |
-| The calling router's whole process is paused or starved at a call's deadline | The result [comes when it runs again](bugs/I-48-late-calls.md). |
+| The calling router's whole process is paused or starved at a call's deadline | The result [comes when it runs again](bugs/1148-late-calls.md). |
 
 Of 3,500 unseen seeds of `netdb scenario explore`, 9 had violations: 6 of 2,500 from 20,000,001 on `61c2c3a4`, and 3 of 1,000 from 21,000,001 on `a7a57023`. Five failed calls, and four had saves without the quorum that the checker expected.
 All but one, which is fixed, have the trigger of [known issue](../docs/known-issues.md) 257, 460 or 461. A seed reproduces only on its commit.

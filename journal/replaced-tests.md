@@ -522,8 +522,8 @@ These verdicts are from reading, by a model that wrote none of the changes. It r
 | `AttemptQueueTest`, a short backlog | Same values, narrower workload | Responses now also have no round trip, and one new test covers paced permits. Behind a long backlog, only a refusal of the whole window is tested. |
 | `HostileRelayTest`, 3 of 20 seeds | **Weaker** for the ranking, stricter for lookups | A failure rate of 10% passes with a probability of 87%, instead of 66%. Seeds 1 to 4 may now fail that check. Every lookup must be `FOUND`. |
 | `ToleratedClockErrorTest`, floodfills that are ahead | An addition | Its routers are right before the correction, so only the other test shows that they follow one. |
-| Limits restored as expected failures: 270, 271, I-79, I-80 | Accepted | No passing assertion is looser, and the limit of 2% now holds at 3.5 times the load too. The original limits are still missed. |
-| `floodsDoNotDisplaceLongBurstsOfLookups` (I-81) | **Weaker** than the deleted test | That also required 3% of the uplink for floods, and neither replacement notices if floods get nothing. With bursts of 600 ms no passing test bounds the lookups, so a further loss goes unnoticed. |
+| Limits restored as expected failures: 270, 271, 1179, 1180 | Accepted | No passing assertion is looser, and the limit of 2% now holds at 3.5 times the load too. The original limits are still missed. |
+| `floodsDoNotDisplaceLongBurstsOfLookups` (1181) | **Weaker** than the deleted test | That also required 3% of the uplink for floods, and neither replacement notices if floods get nothing. With bursts of 600 ms no passing test bounds the lookups, so a further loss goes unnoticed. |
 | `congestedRelaysRefuseBuildsBeforeLookups` | **Weaker** than the test before `cb87c8bf` | It counts a response without replies as a successful lookup, and any incomplete build as refused. It requires neither one reply nor `relay_builds_refused`. |
 | `ClientTest`, a longer lifetime (bug 100) | Accepted | The old `REJECTED` was the bug. The new test requires `UNAVAILABLE` from exactly the current lifetime, and `FloodfillTest` still requires the refusal of 1 ms more. |
 | `InvalidAttachmentTest` | Stricter | `LARGE, LARGE` is the old case with its assertion, and 6 cases are new. |

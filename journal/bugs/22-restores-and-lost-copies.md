@@ -103,7 +103,7 @@ The first rule is safe, but ends the recovery from surviving replicas whenever 5
 would have to remember its verdict to keep promise 1. It would still give stale answers, and deny new services their first publish for 13 minutes. A survivor's record of its own interruptions
 does not separate the histories either: several of those tests pause the survivors just before the loss, and one dropped store is enough to miss a save.
 
-[Observers cannot prove that a disk is current](I-39-restart-with-a-missing-replica.md).
+[Observers cannot prove that a disk is current](1139-restart-with-a-missing-replica.md).
 
 ## Tests
 

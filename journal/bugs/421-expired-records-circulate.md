@@ -1,6 +1,6 @@
 # Bug 421: floodfills that restarted in turn copied expired records back from each other
 
-**Found by** a model tester, on router processes of 61c2c3a4. The fix of [I-23](I-23-restarts-delete-nothing.md) was incomplete. It cost space, and gave no wrong answer.
+**Found by** a model tester, on router processes of 61c2c3a4. The fix of [1123](1123-restarts-delete-nothing.md) was incomplete. It cost space, and gave no wrong answer.
 
 **How it showed.** 4 floodfills with a retention of 150 s restarted every 28 to 48 s. After 8 retentions all of them held 3 of 5 records. With one restarting floodfill, the rows were gone after 203 s.
 

@@ -19,4 +19,4 @@ would hide small retirements that fit. A store above its count also evicted its 
 
 - Each row that does not fit still takes about 64 bytes, and the start reads the load times of all the previous run's rows. With 160,000 rows that is about 23 MB (calculated).
 - Rows that do not fit make the disk count as lost, and a later start with a larger heap does not undo that. With all 4 floodfills of a network reduced from 48 to 40 MiB, 32 of 32 lookups were `UNAVAILABLE`,
-  and again with 64 MiB, when all rows were loaded. We did not wait for the retention, which ends that state in [bug I-53](I-53-refusals-that-safety-requires.md).
+  and again with 64 MiB, when all rows were loaded. We did not wait for the retention, which ends that state in [bug 1153](1153-refusals-that-safety-requires.md).

@@ -231,25 +231,25 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 920: a floodfill restarts with a smaller heap than its data needs (partly fixed)](920-reduced-heap.md)
 - [Bug 930: a source's later restore revoked a catch-up](930-later-restore-revokes-catch-up.md)
 - [Bug 940: honest floodfills with full stores failed audits](940-full-stores-failed-audits.md)
-- [Bug I-21: retried publishes keep processors full after a surge (open)](I-21-publish-backlog.md)
-- [Bug I-22: a restart under load does not recover beside a slow host (open)](I-22-restart-with-a-slow-host.md)
-- [Bug I-23: a floodfill that restarted more than once per retention deleted nothing](I-23-restarts-delete-nothing.md)
-- [Bug I-37: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)](I-37-proxies-keep-replicas-saturated.md)
-- [Bug I-39: a key's replicas restart with their disks while one is down, and its lookups fail (open)](I-39-restart-with-a-missing-replica.md)
-- [Bug I-40: a sudden crowd on an unlisted key fails lookups (partly fixed)](I-40-sudden-crowd.md)
-- [Bug I-41: calls fail after a partition heals on busy processors (open)](I-41-healed-partition.md)
-- [Bug I-42: calls fail after a cold start under load (open)](I-42-cold-start.md)
-- [Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)](I-43-burst-on-a-paused-router.md)
-- [Bug I-44: `redwater.toml` failed 18 calls on 1,000 machines (open)](I-44-redwater-failed-calls.md)
-- [Bug I-45: lookups failed after a partition, because the first new tunnel came too late (partly fixed)](I-45-first-tunnel-after-a-partition.md)
-- [Bug I-46: lookups that begin after a surge end `BUSY` (open)](I-46-busy-after-a-surge.md)
-- [Bug I-47: about 1 random scenario in 10,000 failed a call (open)](I-47-open-seeds.md)
-- [Bug I-48: a call took over 10 s when its router's loop was stalled (partly fixed)](I-48-late-calls.md)
-- [Bug I-49: publishes failed in the smallest network while its routers lagged (partly fixed)](I-49-smallest-network-with-lag.md)
-- [Bug I-50: lookups failed behind hostile or refusing first hops (partly fixed)](I-50-hostile-and-refusing-relays.md)
-- [Bugs I-53 to I-57: calls that end `UNAVAILABLE` because success could be wrong (open)](I-53-refusals-that-safety-requires.md)
-- [Bug I-58: an erased replica gets no records until it reaches the founders (open)](I-58-erased-replica-needs-founders.md)
-- [Bug I-79: far beyond the capacity, the median success takes over a second (open)](I-79-median-beyond-the-capacity.md)
-- [Bug I-80: a shared lookup gave up early, and lookups are slow after a surge (partly fixed)](I-80-latency-after-a-surge.md)
-- [Bug I-81: floods take bandwidth from long bursts of lookups (open)](I-81-floods-displace-lookups.md)
-- [Bug I-84: a slow uplink's queue exceeds its target with some seeds (open)](I-84-uplink-queue.md)
+- [Bug 1121: retried publishes keep processors full after a surge (open)](1121-publish-backlog.md)
+- [Bug 1122: a restart under load does not recover beside a slow host (open)](1122-restart-with-a-slow-host.md)
+- [Bug 1123: a floodfill that restarted more than once per retention deleted nothing](1123-restarts-delete-nothing.md)
+- [Bug 1137: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)](1137-proxies-keep-replicas-saturated.md)
+- [Bug 1139: a key's replicas restart with their disks while one is down, and its lookups fail (open)](1139-restart-with-a-missing-replica.md)
+- [Bug 1140: a sudden crowd on an unlisted key fails lookups (partly fixed)](1140-sudden-crowd.md)
+- [Bug 1141: calls fail after a partition heals on busy processors (open)](1141-healed-partition.md)
+- [Bug 1142: calls fail after a cold start under load (open)](1142-cold-start.md)
+- [Bug 1143: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)](1143-burst-on-a-paused-router.md)
+- [Bug 1144: `redwater.toml` failed 18 calls on 1,000 machines (open)](1144-redwater-failed-calls.md)
+- [Bug 1145: lookups failed after a partition, because the first new tunnel came too late (partly fixed)](1145-first-tunnel-after-a-partition.md)
+- [Bug 1146: lookups that begin after a surge end `BUSY` (open)](1146-busy-after-a-surge.md)
+- [Bug 1147: about 1 random scenario in 10,000 failed a call (open)](1147-open-seeds.md)
+- [Bug 1148: a call took over 10 s when its router's loop was stalled (partly fixed)](1148-late-calls.md)
+- [Bug 1149: publishes failed in the smallest network while its routers lagged (partly fixed)](1149-smallest-network-with-lag.md)
+- [Bug 1150: lookups failed behind hostile or refusing first hops (partly fixed)](1150-hostile-and-refusing-relays.md)
+- [Bugs 1153 to 1157: calls that end `UNAVAILABLE` because success could be wrong (open)](1153-refusals-that-safety-requires.md)
+- [Bug 1158: an erased replica gets no records until it reaches the founders (open)](1158-erased-replica-needs-founders.md)
+- [Bug 1179: far beyond the capacity, the median success takes over a second (open)](1179-median-beyond-the-capacity.md)
+- [Bug 1180: a shared lookup gave up early, and lookups are slow after a surge (partly fixed)](1180-latency-after-a-surge.md)
+- [Bug 1181: floods take bandwidth from long bursts of lookups (open)](1181-floods-displace-lookups.md)
+- [Bug 1184: a slow uplink's queue exceeds its target with some seeds (open)](1184-uplink-queue.md)

@@ -137,7 +137,7 @@ class PromisesTest(unittest.TestCase):
         self.history.snapshots[1] = create_snapshot(6, 8)
         self.assert_failed_checks()
 
-    @unittest.expectedFailure  # Known issue I-74.
+    @unittest.expectedFailure  # Known issue 1174.
     def test_store_that_is_never_read_is_no_holder(self) -> None:
         self.history.snapshots = [create_snapshot(5, 4)]
         self.history.snapshots[0].stores[7] = None
@@ -182,7 +182,7 @@ class PromisesTest(unittest.TestCase):
         self.history.faults[0].end_time = 9.5
         self.assert_failed_checks(promises.check_saved_is_found)
 
-    @unittest.expectedFailure  # Known issue I-75.
+    @unittest.expectedFailure  # Known issue 1175.
     def test_reader_must_succeed_once_its_pause_has_ended(self) -> None:
         self.history.lookups = [Operation(9, "key", 10, 11, "UNAVAILABLE")]
         self.history.faults = [Fault(9, "pause", 4, 6)]

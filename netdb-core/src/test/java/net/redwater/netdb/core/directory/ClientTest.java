@@ -159,7 +159,7 @@ class ClientTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-57", failure = "lookup after the holders of the unsaved version have crashed")
+    @KnownIssue(bug = "1157", failure = "lookup after the holders of the unsaved version have crashed")
     void restartedClientFindsARecordAfterReadingAnUnsavedVersion() {
         Publisher publisher = fixture.clientRouter.createPublisher();
         fixture.publish(publisher, 1);

@@ -308,7 +308,7 @@ class RosterBackupTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-58", failure = "table of the erased volunteer")
+    @KnownIssue(bug = "1158", failure = "table of the erased volunteer")
     void erasedVolunteerGetsATableWhileTheFoundersAreDown() {
         admitVolunteers(3, 9);
         founders.forEach(MembershipRouter::crash);

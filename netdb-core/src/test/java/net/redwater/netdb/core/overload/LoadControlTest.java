@@ -86,7 +86,7 @@ class LoadControlTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-81", failure = "lookups admitted beside floods")
+    @KnownIssue(bug = "1181", failure = "lookups admitted beside floods")
     void floodsDoNotDisplaceLongBurstsOfLookups() {
         assertThat(countAdmittedLookups(600, true))
                 .as("lookups admitted beside floods")

@@ -39,7 +39,7 @@ class UplinkRateEstimatorTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-84", failure = "longest queue")
+    @KnownIssue(bug = "1184", failure = "longest queue")
     void slowLinkHasAShortQueueWithEverySeed() {
         for (long seed = 1; seed <= 200; seed++) {
             UplinkRateEstimatorTest run = new UplinkRateEstimatorTest();

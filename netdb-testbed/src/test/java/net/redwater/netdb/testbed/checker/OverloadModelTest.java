@@ -149,7 +149,7 @@ class OverloadModelTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-71", failure = "violations of the starved key")
+    @KnownIssue(bug = "1171", failure = "violations of the starved key")
     void rejectsBusyForEveryLookupOfOneKeyWhileOtherKeysAreAnswered() {
         run.setSurge(20, 320, 3);
         run.addProcessorLoad(0, 20, 30);

@@ -46,7 +46,7 @@ class ErasedFloodfillsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-53", failure = "publish after the loss of all disks")
+    @KnownIssue(bug = "1153", failure = "publish after the loss of all disks")
     void threeErasedFloodfillsSaveAPublish() {
         SimulatedNetwork network = restartThreeFloodfills(SimulatedNetwork.builder(), 3, 3);
         network.advanceTime(RECOVERY_MILLIS);

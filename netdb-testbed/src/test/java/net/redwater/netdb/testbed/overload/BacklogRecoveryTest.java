@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Calls that begin after a surge or a partition compete with the waiting and retried calls that it has left. */
 class BacklogRecoveryTest {
     @Test
-    @KnownIssue(bug = "I-21", failure = "failed publishes from 10 s after the surge")
+    @KnownIssue(bug = "1121", failure = "failed publishes from 10 s after the surge")
     void callsSucceedTenSecondsAfterASurge() {
         JsonNode timeline = runScenario("""
                 warmup = "5s"
@@ -47,7 +47,7 @@ class BacklogRecoveryTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-41", failure = "failed calls after the healing")
+    @KnownIssue(bug = "1141", failure = "failed calls after the healing")
     void callsSucceedAfterAPartitionHasHealed() {
         JsonNode timeline = runScenario("""
                 setup = "90s"
@@ -84,7 +84,7 @@ class BacklogRecoveryTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-46", failure = "failed lookups that begin after the surge")
+    @KnownIssue(bug = "1146", failure = "failed lookups that begin after the surge")
     void lookupsSucceedAfterASurgeOnThinUplinks() {
         JsonNode timeline = runScenario("""
                 warmup = "10s"

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** A small {@code scenarios/cold-start.toml}: all hosts restart with cold JVMs under load, and every service publishes. */
 class ColdStartTest {
     @Test
-    @KnownIssue(bug = "I-42", failure = "violations after the cold start")
+    @KnownIssue(bug = "1142", failure = "violations after the cold start")
     void coldStartUnderLoadViolatesNoPromise() {
         Report report =
                 ScenarioSimulation.run(ScenarioFile.parse("cold start", """

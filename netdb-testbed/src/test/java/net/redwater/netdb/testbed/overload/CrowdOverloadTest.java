@@ -37,13 +37,13 @@ class CrowdOverloadTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-37", failure = "second from which no lookup fails")
+    @KnownIssue(bug = "1137", failure = "second from which no lookup fails")
     void keyRecoversOnReplicasThatCannotAnswerItsDirectLookups() {
         assertRecovery(runCrowd(3200));
     }
 
     @Test
-    @KnownIssue(bug = "I-40", failure = "violations in a sudden crowd")
+    @KnownIssue(bug = "1140", failure = "violations in a sudden crowd")
     void suddenCrowdViolatesNoPromise() {
         Report report = getReport();
 

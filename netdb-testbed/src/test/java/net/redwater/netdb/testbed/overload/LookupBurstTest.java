@@ -65,7 +65,7 @@ class LookupBurstTest {
 
     /** A record's verification takes 0.5 ms, as in a cold JVM, so the burst needs all of the 2 s for which the origin runs. */
     @Test
-    @KnownIssue(bug = "I-43", failure = "records found with a fifth of a core")
+    @KnownIssue(bug = "1143", failure = "records found with a fifth of a core")
     void burstIsFoundOnAFifthOfACore() {
         List<OperationResult.Status> statuses = startBurstOnNewRouter(250);
         for (int periodIndex = 0; periodIndex < 100; periodIndex++) {

@@ -47,7 +47,7 @@ class LookupOverloadTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-80", failure = "p90 from 3 s after the surge")
+    @KnownIssue(bug = "1180", failure = "p90 from 3 s after the surge")
     void latencyIsUsualThreeSecondsAfterASurge() {
         OperationResults before = measureLightLoad();
         fixture.runLoads(

@@ -84,7 +84,7 @@ class ProcessorOverloadTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-79", failure = "median success at 8 times the load")
+    @KnownIssue(bug = "1179", failure = "median success at 8 times the load")
     void medianSuccessTakesUnderASecondFarBeyondTheCapacity() {
         assertThat(runSurge(8).at("/segments/0/success_p50_ms").asDouble())
                 .as("median success at 8 times the load")

@@ -35,7 +35,7 @@ class SlowHostRestartTest {
             """;
 
     @Test
-    @KnownIssue(bug = "I-22", failure = "end of the failures on the other hosts")
+    @KnownIssue(bug = "1122", failure = "end of the failures on the other hosts")
     void otherHostsRecoverWithin45SecondsOfARestart() {
         JsonNode report = ScenarioSimulation.run(ScenarioFile.parse("slow host", SCENARIO))
                 .report()

@@ -47,7 +47,7 @@ class SmallestNetworkTest {
 
     /** About 3 in 10 of these publishes fail, with every seed. */
     @Test
-    @KnownIssue(bug = "I-49", failure = "publishes among lagging routers")
+    @KnownIssue(bug = "1149", failure = "publishes among lagging routers")
     void publishesSucceedWhileTheRoutersLagInTurn() {
         AtomicBoolean lagging = new AtomicBoolean();
         SimulatedNetwork network = startNetwork(

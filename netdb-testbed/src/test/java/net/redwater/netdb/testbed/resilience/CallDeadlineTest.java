@@ -68,7 +68,7 @@ class CallDeadlineTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-48", failure = "time until the result")
+    @KnownIssue(bug = "1148", failure = "time until the result")
     void lookupEndsInTimeAlthoughItsProcessIsPausedAtTheDeadline() {
         SimulatedNetwork network = SimulatedNetwork.builder().start();
         SimulatedRouter reader = network.getRouter(20);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Lookups of a saved record on an idle network, while fewer than a third of its replicas are unreachable. */
 class FailedCallsTest {
     @Test
-    @KnownIssue(bug = "I-39", failure = "lookup with one replica down")
+    @KnownIssue(bug = "1139", failure = "lookup with one replica down")
     void replicasThatRestartWithTheirDisksAnswerWhileOneIsDown() {
         SimulatedNetwork network =
                 SimulatedNetwork.builder().floodfillCount(30).relayCount(20).start();

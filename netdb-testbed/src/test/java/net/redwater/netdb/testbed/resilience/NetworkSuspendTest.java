@@ -76,7 +76,7 @@ class NetworkSuspendTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-56", failure = "outage in ms")
+    @KnownIssue(bug = "1156", failure = "outage in ms")
     void firstPublishInALaterEpochSucceedsWithinTwoMinutes() {
         suspendNetwork(2880);
         RecordedPublication.start(host, service, body, HostRole.PRIMARY);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Calls that end UNAVAILABLE although success would be right, because it would be wrong in another history that looks the same. */
 class RefusedCallsTest {
     @Test
-    @KnownIssue(bug = "I-39", failure = "lookup among 6 restarted replicas")
+    @KnownIssue(bug = "1139", failure = "lookup among 6 restarted replicas")
     void closestGroupServesALiveRecordWhileNoTableCanBeRefreshed() {
         SimulatedNetwork network =
                 SimulatedNetwork.builder().floodfillCount(24).relayCount(24).start();
@@ -37,7 +37,7 @@ class RefusedCallsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-53", failure = "publish on the successors")
+    @KnownIssue(bug = "1153", failure = "publish on the successors")
     void successorsWithoutASourceServeTheNextPublish() {
         SimulatedNetwork network = SimulatedNetwork.builder().floodfillCount(60).start();
         ServiceIdentity service = network.createService();
@@ -54,7 +54,7 @@ class RefusedCallsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-53", failure = "lookup by router 61")
+    @KnownIssue(bug = "1153", failure = "lookup by router 61")
     void serviceIsRepublishedWhenItsReplicasHaveLeftTheTable() {
         SimulatedNetwork network = SimulatedNetwork.builder().floodfillCount(60).start();
         ServiceIdentity service = network.createService();
@@ -69,7 +69,7 @@ class RefusedCallsTest {
 
     /** Each error is within the skew of 60 s, but the record is dated 70 s ahead of the reader. */
     @Test
-    @KnownIssue(bug = "I-54", failure = "lookup by router 21")
+    @KnownIssue(bug = "1154", failure = "lookup by router 21")
     void recordIsFoundIfTwoToleratedClockErrorsAddUpBeyondTheSkew() {
         SimulatedNetwork network = SimulatedNetwork.builder().floodfillCount(12).start();
         ServiceIdentity service = network.createService();
@@ -85,7 +85,7 @@ class RefusedCallsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-54", failure = "lookup of the expired record")
+    @KnownIssue(bug = "1154", failure = "lookup of the expired record")
     void readerWithASlowClockReportsAnExpiredRecordAsAbsent() {
         SimulatedNetwork network = SimulatedNetwork.builder().floodfillCount(12).start();
         ServiceIdentity service = network.createService();

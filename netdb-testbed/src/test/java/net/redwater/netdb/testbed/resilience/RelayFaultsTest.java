@@ -49,7 +49,7 @@ class RelayFaultsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-47", failure = "publish after two waves of crashes")
+    @KnownIssue(bug = "1145", failure = "publish after two waves of crashes")
     void publishIsSavedAlthoughFourLastRelaysCrashAfterTheirBuilds() {
         assertThat(publishWhileLastRelaysCrash(4))
                 .as("publish after two waves of crashes")
@@ -62,7 +62,7 @@ class RelayFaultsTest {
     }
 
     @Test
-    @KnownIssue(bug = "I-50", failure = "lookup behind hostile first hops")
+    @KnownIssue(bug = "1150", failure = "lookup behind hostile first hops")
     void lookupSucceedsAlthoughBothFirstHopsReturnOnlyTheSmallestCells() {
         assertThat(lookupBehindDiscardingFirstHops(2))
                 .as("lookup behind hostile first hops")

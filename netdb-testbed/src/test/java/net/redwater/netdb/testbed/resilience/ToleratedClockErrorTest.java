@@ -57,7 +57,7 @@ class ToleratedClockErrorTest {
 
     /** The 8 seniors are ahead, but publishers follow only three quarters of their peers. Over a quarter of these publishes are rejected, with every seed. */
     @Test
-    @KnownIssue(bug = "I-47", failure = "publish with a lifetime below the clocks' difference")
+    @KnownIssue(bug = "1147", failure = "publish with a lifetime below the clocks' difference")
     void validPublishIsNotRejectedIfClocksDifferByMoreThanItsLifetime() {
         NetworkParameters defaults = network.getDefinition().parameters();
         SimulatedNetwork shortLivedNetwork = SimulatedNetwork.builder()

@@ -1,4 +1,4 @@
-# Bug I-84: a slow uplink's queue exceeds its target with some seeds (open)
+# Bug 1184: a slow uplink's queue exceeds its target with some seeds (open)
 
 **Found by** a model that ran `UplinkRateEstimatorTest` with other seeds. **Open.**
 

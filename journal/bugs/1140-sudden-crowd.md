@@ -1,9 +1,9 @@
-# Bug I-40: a sudden crowd on an unlisted key fails lookups (partly fixed)
+# Bug 1140: a sudden crowd on an unlisted key fails lookups (partly fixed)
 
 **Found by** a model that added a crowd of 18,000 lookups a second to `thousand-hosts.toml`: 20,273 failed on `22e01853`, and 11,465 on `a6b0eaa7`.
 
 **Cause.** Until its clients know that the key is hot, the crowd saturates the replicas, for which a refusal costs as much as an answer. The proxies' small batches
-then kept them saturated, as in [bug I-37](I-37-proxies-keep-replicas-saturated.md). We did not isolate the difference between the two commits. Runs of nearly equal code
+then kept them saturated, as in [bug 1137](1137-proxies-keep-replicas-saturated.md). We did not isolate the difference between the two commits. Runs of nearly equal code
 [had ranged](../calls-after-a-surge.md#a-hedge-under-congestion) from 13,943 to 21,455.
 
 **Attempts.** 1,500 routers and 500 floodfills at 1,500 µs a datagram, with a crowd of 2,400 of 3,200 lookups a second for 16 s. One run each, of 51,636 lookups:

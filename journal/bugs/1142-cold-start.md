@@ -1,4 +1,4 @@
-# Bug I-42: calls fail after a cold start under load (open)
+# Bug 1142: calls fail after a cold start under load (open)
 
 **Found by** a model that ran `cold-start.toml` on 100 real machines: [lookups failed for 28 s](../cold-start.md). That was not run again.
 

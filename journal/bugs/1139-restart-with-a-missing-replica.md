@@ -1,6 +1,6 @@
-# Bug I-39: a key's replicas restart with their disks while one is down, and its lookups fail (open)
+# Bug 1139: a key's replicas restart with their disks while one is down, and its lookups fail (open)
 
-**Found by** simulations and router processes. The documents made it an exception to promise 1 (I-52), which the original promise does not have.
+**Found by** simulations and router processes. The documents made it an exception to promise 1 (1152), which the original promise does not have.
 
 **Cause.** A restarted replica counts its disk only with a ready member, with all members, or after a restart of the network. Any disk may be a backup, and the missing replica the last holder.
 

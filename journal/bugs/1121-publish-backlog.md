@@ -1,4 +1,4 @@
-# Bug I-21: retried publishes keep processors full after a surge (open)
+# Bug 1121: retried publishes keep processors full after a surge (open)
 
 **Found by** a model that ran `hot-key.toml` on shared cores: in 1 of 3 runs, 2,350 lookups failed [up to 37 s after the surge](../overload-on-sockets.md). That was not run again.
 

@@ -1,4 +1,4 @@
-# Bug I-22: a restart under load does not recover beside a slow host (open)
+# Bug 1122: a restart under load does not recover beside a slow host (open)
 
 **Found by** [restarts of 20 machines](../cold-start.md), of which 3 in 10 still failed lookups after 65 s. **Open.**
 

@@ -1,4 +1,4 @@
-# Bug I-23: a floodfill that restarted more than once per retention deleted nothing
+# Bug 1123: a floodfill that restarted more than once per retention deleted nothing
 
 **Found by** a model's inventory of the documented limits.
 
@@ -14,4 +14,4 @@ A deletion time in each row was rejected without a trial. It would save the firs
 **Test.** `FloodfillTest.retentionContinuesAcrossRestarts`, with the clock a day behind, right and a day ahead. It also checks that nothing is deleted early.
 
 **Cost.** A start writes 16 bytes per record to `state.db`, and each sweep 8 bytes until the loaded records are deleted. Earlier releases ignore both rows.
-A run of under 30 s has no sweep, and adds no age. The heap limits of I-23 are unchanged.
+A run of under 30 s has no sweep, and adds no age. The heap limits of 1123 are unchanged.

@@ -1,4 +1,4 @@
-# Bug I-37: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)
+# Bug 1137: a key just below the hot rate failed its lookups for as long as the load lasted (partly fixed)
 
 **Found by** a model that ran `thousand-hosts.toml` with seed 11 at 290 µs a datagram: [5,361 failed lookups](../hot-key-list.md#a-key-just-below-the-rate).
 
@@ -36,7 +36,7 @@ In the small scenario the key recovers within 18 s at 2,600 µs a datagram, and 
 **Cost.** After a failed batch, a proxy with under 16 queries answers without attestations for up to 7.5 s, also if the replicas have recovered. Its clients ask other proxies.
 Where hostile proxies claim failed batches and own the first ranks, up to every second late attempt goes to those. The wire format is unchanged.
 
-**Other attempts.** The failed lookups of a sudden crowd are in [bug I-40](I-40-sudden-crowd.md).
+**Other attempts.** The failed lookups of a sudden crowd are in [bug 1140](1140-sudden-crowd.md).
 
 | Variant | Result |
 |---|---|

@@ -1,6 +1,6 @@
-# Bug I-43: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)
+# Bug 1143: a burst of lookups ended `BUSY` on a network that had capacity (partly fixed)
 
-**Found by** `.ci/suites/lookup-burst`, whose bursts of 4,000 lookups had 1,298 and 1,166 `BUSY` results on a host with CPU steal. This is also I-86.
+**Found by** `.ci/suites/lookup-burst`, whose bursts of 4,000 lookups had 1,298 and 1,166 `BUSY` results on a host with CPU steal. This is also 1186.
 
 **How it showed.** A script stopped and continued each of the 18 processes at random, for a mean of 25 ms after a mean of 20 ms. One such burst had the signature of the
 suite's failure:

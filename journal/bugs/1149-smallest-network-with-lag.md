@@ -1,6 +1,6 @@
-# Bug I-49: publishes failed in the smallest network while its routers lagged (partly fixed)
+# Bug 1149: publishes failed in the smallest network while its routers lagged (partly fixed)
 
-**Found by** `DevnetLifecycleIT`, which [failed on a busy machine](../intermittent-tests.md#what-repetition-found). This is also I-88.
+**Found by** `DevnetLifecycleIT`, which [failed on a busy machine](../intermittent-tests.md#what-repetition-found). This is also 1188.
 
 **How it showed.** In the simulator, with 3 floodfills and 1 relay that each report a timer lag in a random quarter of all periods of 1 or 5 s, a publish ended `BUSY`.
 

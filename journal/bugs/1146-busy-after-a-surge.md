@@ -1,4 +1,4 @@
-# Bug I-46: lookups that begin after a surge end `BUSY` (open)
+# Bug 1146: lookups that begin after a surge end `BUSY` (open)
 
 **Found by** models that ran random scenarios: [1 of 12,000 surges](../calls-after-a-surge.md).
 

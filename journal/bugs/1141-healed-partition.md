@@ -1,9 +1,9 @@
-# Bug I-41: calls fail after a partition heals on busy processors (open)
+# Bug 1141: calls fail after a partition heals on busy processors (open)
 
 **Found by** a model that ran `store-surge.toml` on two real cores: [1, 18 and 112 violations](../overload-on-sockets.md). That was not run again.
 
 **Cause.** On sockets, [reconciliation's scans](../repair-pacing.md) take the cores, and the simulator charges nothing for those. A small simulation with costlier datagrams shows a second cause:
-the separated side's services all publish again while the floodfills repair, and [wait as after a surge](I-21-publish-backlog.md).
+the separated side's services all publish again while the floodfills repair, and [wait as after a surge](1121-publish-backlog.md).
 
 **Attempts.** Calls that began in the 20 s after the healing, in one run each:
 

@@ -1,4 +1,4 @@
-# Bug I-45: lookups failed after a partition, because the first new tunnel came too late (partly fixed)
+# Bug 1145: lookups failed after a partition, because the first new tunnel came too late (partly fixed)
 
 **Found by** random scenarios, and reproduced by `FailedCallsTest`: 8 readers and all 3 floodfills are separated from 22 relays, on links of 400 ms with 2% loss.
 
@@ -27,4 +27,4 @@ the origin to a floodfill on less evidence.
 **Failed attempts.** Two late answers within 30 s raised that test's probes to 34, above its limit of 28. Probing a tunnel after a retransmitted frame changed no result of the 960.
 
 No test shows this remainder. With 12 floodfills on the reader's side, crashing 1 or 2 last relays of its new tunnels failed no lookup in 16 seeds, since it builds several at once.
-[Bug I-47](I-47-open-seeds.md) has a test of repeated crashes without a partition.
+[Bug 1147](1147-open-seeds.md) has a test of repeated crashes without a partition.

@@ -1,4 +1,4 @@
-# Bug I-79: far beyond the capacity, the median success takes over a second (open)
+# Bug 1179: far beyond the capacity, the median success takes over a second (open)
 
 **Found by** the model that listed weakened tests. `ProcessorOverloadTest` allows 1,500 ms for the former 1,000, and had no limit on failures at 3.5 times the load.
 

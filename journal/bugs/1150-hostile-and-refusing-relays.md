@@ -1,4 +1,4 @@
-# Bug I-50: lookups failed behind hostile or refusing first hops (partly fixed)
+# Bug 1150: lookups failed behind hostile or refusing first hops (partly fixed)
 
 **Found by** runs of `HostileRelayTest` with further seeds, before the congestion window. **Partly open.**
 

@@ -1,4 +1,4 @@
-# Bug I-81: floods take bandwidth from long bursts of lookups (open)
+# Bug 1181: floods take bandwidth from long bursts of lookups (open)
 
 **Found by** the model that listed weakened tests.
 

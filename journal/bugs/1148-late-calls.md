@@ -1,8 +1,8 @@
-# Bug I-48: a call took over 10 s when its router's loop was stalled (partly fixed)
+# Bug 1148: a call took over 10 s when its router's loop was stalled (partly fixed)
 
 **Found by** `tools/promise-check` on a loaded host, with calls of up to 11.02 s.
 
-**Cause.** Only a timer of the router's loop ended a call with the default timeout. In a [burst on a slow reader](I-43-burst-on-a-paused-router.md), that loop was behind by over a second.
+**Cause.** Only a timer of the router's loop ended a call with the default timeout. In a [burst on a slow reader](1143-burst-on-a-paused-router.md), that loop was behind by over a second.
 
 **Fix.** The timer outside the loop, which ends calls with a shorter timeout, now ends every call after 9.9 s at the latest. The result is `UNAVAILABLE` and names the timeout. A publish continues.
 

@@ -1,4 +1,4 @@
-# Bug I-47: about 1 random scenario in 10,000 failed a call (open)
+# Bug 1147: about 1 random scenario in 10,000 failed a call (open)
 
 **Found by** `netdb scenario explore`. The [listed seeds](../remaining-failed-calls.md) reproduce only on their commits.
 
@@ -19,7 +19,7 @@
 With a lifetime of 22 s, which is shorter than those offsets, the last situation also gave false `NOT_FOUND` and `REJECTED` results in 9 of 16 runs. The `NOT_FOUND` is not traced.
 
 **What this shows.** The runs without a violation include failed calls that the checker excuses. The original failures were far rarer than 1 in 16, so these runs do not show that their causes are gone.
-Of 2,500 fresh random scenarios from seed 3,000,000, one had failed calls that the checker reports. Its cause was in [the fix of I-43](I-43-burst-on-a-paused-router.md), and is corrected.
+Of 2,500 fresh random scenarios from seed 3,000,000, one had failed calls that the checker reports. Its cause was in [the fix of 1143](1143-burst-on-a-paused-router.md), and is corrected.
 
 **Tests that are expected to fail.** Each constructs its trigger, and failed with all of 16 seeds.
 

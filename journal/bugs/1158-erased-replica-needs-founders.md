@@ -1,4 +1,4 @@
-# Bug I-58: an erased replica gets no records until it reaches the founders (open)
+# Bug 1158: an erased replica gets no records until it reaches the founders (open)
 
 **Found by** the exploration, in seeds 114218 and 153066. Promise 3 then gained the condition, which the original promise does not have.
 
