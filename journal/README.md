@@ -87,6 +87,7 @@ each decision; [docs](../docs) has the current ones. The design decisions come f
 - [The tail of hot keys: captured groups and the choice of proxies](hot-key-tail.md)
 - [A router behind a slow path](slow-paths.md)
 - [Large runs of release 0.1.0](release-0.1.0-figures.md)
+- [Figures of builds between 0.1.0 and 0.2.0](development-figures.md)
 - [Where the time of a call goes](tracing.md)
 - [A simulator that runs out of CPU as real machines do](processor-model.md)
 - [Publishes and relays under overload](deferred-publishes.md)

@@ -129,7 +129,7 @@ machine was so overloaded that 3 and 3,440 of 18,764 lookups failed, so that run
 ## Result at full size
 
 Commit `804c130`, 0.1.0 and i2pd 2.59.0 alternately on a quiet 32-core VM, two runs at a time on 16 cores each.
-[The manual](../docs/performance.md#beside-i2pd) has the commands. No lookup failed. Time allowed only one run of some cells.
+[The page of figures](development-figures.md#beside-i2pd) has the commands. No lookup failed. Time allowed only one run of some cells.
 
 | CPU µs per lookup (p99 in ms) | 0.1.0 | `804c130` | i2pd |
 |---|---|---|---|

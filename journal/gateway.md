@@ -78,3 +78,24 @@ On a devnet of 5 processes, once each, through HTTP and the command unless state
 
 By reading only: the other threads can supply only a valid verdict, for equal bytes. Their threshold counts all identities' records, so it shows a total of over 1,000 a second, like the loop's lag.
 The limit on earlier answers is per identity, so over 100 Java clients that each fill theirs would exhaust a heap of 256 MiB; HTTP's 32 cannot.
+
+## Runs by interface
+
+The benchmark's gateway has the settings of [the manual](../docs/gateways.md), without a limit on bandwidth, and 4 virtual Xeon cores. Its network is one process with 100 ms per link, so no lookup takes under 400 ms, and its floodfills
+share one table of records. Every key is new and every answer is checked. Each row is one run.
+
+```sh
+NETDB_JAVA_OPTS='-Xms2g -Xmx2g -Xmn768m' taskset -c 0-3 ./netdb scenario benchmark-gateway --interfaces java --keys new --rate 10000 --warmup 32s --network-cpus 4-9
+```
+
+| Interface | The network's cores | Offered; found a second | Failed | p50; p99, ms | Router's CPU per lookup | Loop busy |
+|---|---|---|---|---|---|---|
+| Java | 6 others | 10,000; 10,013 | 0 | 440; 729 | 230 µs | 80% |
+| Java, after a shorter warm-up | 6 others | 10,000; **9,543** | 0 | 494; 1,008 | 258 µs | 81% |
+| Java, `--relay-bandwidth 2048` | The same 4 | 5,000; 5,055 | 0 | 434; 643 | 270 µs | 49% |
+| Java, records of 4 KB (`--padding 3700`) | The same 4 | 2,000; 1,999 | 0 | 414; 436 | 431 µs | 37% |
+| HTTP, `--link-rtt 0ms` | The same 4 | 5,000; 4,986 | 0 | 21; 248 | 300 µs | 51% |
+| HTTP | The same 4, saturated | 5,000; **4,729** | 1 | 3,342; 6,586 | 341 µs | 56% |
+| Command, with about 10 first hops | The same 4 | 4,000; 4,001 | 0 | 428; 524 | 320 µs | 45% |
+
+Bold figures **miss** the targets of 10,000 and 5,000. If the relays or floodfills run out of CPU time, a gateway's goodput can fall to a fifth of the offered rate.

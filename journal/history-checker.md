@@ -224,3 +224,29 @@ with a deliberate defect must be reported:
 - A run whose lowest load already saturates a resource has every `BUSY` at that resource excused, down to the goodput floor. A full record store
   excuses none.
 - On several hosts, events closer together than the clock allowance count as concurrent.
+
+## Known wrong answers, case by case
+
+Besides the effects of [a time that half of the floodfills share](../docs/guarantees.md#no-wrong-answer):
+
+| Case | Result |
+|---|---|
+| Replicas are restored, and every floodfill that has learned a later [write counter](../docs/protocol/directory.md#disk-verification) is restored too or unreachable. The version's last holders, at most 2 of each group, are unreachable for those replicas. Every ready replica missed the save, or the network has restarted. | A stale answer, unless one of the reader's last relays reaches those holders, the reader can ask them through that tunnel within 4.65 s, the key is not hot, and the replicas have not removed the holders yet, which takes about 75 s. For the replicas it equals a restart with kept disks and 2 faulty replicas, in which promise 1 demands an answer. |
+| A host's `state.db` is restored to before its unsaved change of readers, within a lifetime of its last save. Or a key's gap closes by time, and a replica that was away returns with an unsaved record of a later generation. | The unsaved record can replace a later save, and gives `NOT_FOUND` from its expiry. |
+| Every holder of a version loses its disk, and a replica that missed the save keeps its own without a restart. | A stale answer or `NOT_FOUND`. If that replica has restarted, or none keeps its disk, lookups are `UNAVAILABLE` instead. |
+| Floodfills are restored to before the admission of the only ones that remember their later state, and those cannot reach them during the catch-up. Or a proof of their rollback arrives only after another replica has caught up from them. | A stale answer or `NOT_FOUND`, although a running floodfill knows of the rollback. The later members are dropped for about 90 s. |
+| A reader's `state.db` is restored or lost, and the replicas serve an older version than it had seen. | It accepts that version. |
+| Most founders lose their rosters while no later floodfill can reach them, and their record stores are lost too or do not show the growth ([erased founders](../docs/protocol/membership.md#erased-founders)). | They and the routers that join through them form a second network, which denies the records of the first, until a later floodfill reaches them. Its saves can be lost then. |
+| Floodfills are restored to a time before a removal, or miss it and are removed in the next one ([in two cases](../docs/protocol/membership.md#limits)). With the removed ones they are a third of the old table, and return behind one partition with enough others for a poll. | They confirm the old table. Once they have caught up, which can take a retention, their readers miss the other side's saves. |
+| A replica confirms a save and discards it, and all honest holders are then cut off until they are removed. | A retired key or an earlier list of readers can repair the key. Answers are then stale, also confirmed ones. |
+
+[What a host cannot know](../docs/services.md#what-a-host-cannot-know) lists the cases in which a private service can gain readers.
+
+## What a passing run does not exclude
+
+- Snapshots are taken every 10 s and at each restart. A record that is lost and repaired between two of them shows only if a lookup notices.
+- The checker knows the time of a table change only within bounds. While tables may differ, a precondition must hold in all of them, and a save needs its quorum in only one.
+- If a run's lowest load already saturates a resource, every `BUSY` there is excused, down to the goodput floor.
+- On several hosts, each host knows only its own snapshots and load, and counts a replica on another host as acknowledging.
+
+The checker allows only for the `NOT_FOUND` of a reader, and the `REJECTED` of a publisher, whose clock has the same step as those of half of the floodfills.

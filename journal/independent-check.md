@@ -398,3 +398,9 @@ beside other heavy jobs, schedules have failed with late or failed calls.
 
 The 10 schedules that `.ci/suites/promise-check` omits ran once on `0e51d84e`, 3 at a time on 24 cores that other heavy jobs shared. They had no wrong answer or lost record in 264,091 lookups and 14,305 publishes.
 `overload` **failed** with 14 of 48,940 calls that took over 10 s, and the other 9 passed.
+
+## Limits of the tool
+
+It measures no load, so schedules can fail with late or failed calls on a busy machine. It does not cover hostile code, Sybils, new routers, suspends, link latency, the goodput floor, anonymity or scale. SIGKILL keeps the page cache, so a missing
+fsync would pass. Scenarios cover all of these. A router's saves are not visible, so its version counts as saved once all 8 closest hold it.
+A store that was replaced, or is never read again, counts as a holder. The checker also excuses a router's failed calls for 5 s after its own pause or clock step.

@@ -379,7 +379,7 @@ The surge ends at 110 s. The checker excuses the first run's failures up to 37 s
 ## Measurements of overload
 
 Simulated figures are in virtual time, with stand-in cryptography and a [model of the processors](../docs/simulator.md#processors).
-[Performance](../docs/performance.md#real-machines) has load steps and a cold start on real machines, and
+[The page of figures](development-figures.md#real-machines) has load steps and a cold start on real machines, and
 [batched attestation](../docs/protocol/attestation.md#measurements) the highest rates of one key.
 
 ### 1,000 simulated machines

@@ -139,5 +139,29 @@ and when a partition heals.
 | Many routers in one process, on virtual AMD EPYC cores | 22 | 45 | 1 | 4.5 |
 | One-core virtual machines with a tunnelled network | 150 | 60 | 2 | 3.5 |
 
-`virtual-machines.toml` is fitted to [the run of 60,000 routers](../docs/performance.md#real-machines) at a sixteenth of its size. Two of three seeds are
+`virtual-machines.toml` is fitted to [the run of 60,000 routers](development-figures.md#real-machines) at a sixteenth of its size. Two of three seeds are
 within 10% of that run's p50 and p99; in the third, hosts saturate. Compare variants on several seeds.
+
+## Keys of the model
+
+The `[processor]` table of a scenario divides the routers among one-core hosts. Timers and datagrams wait while their
+host is busy, and each router's socket holds 1,024 datagrams. `--host-count` and `--datagram-cost-us` override `hosts`
+and `datagram_us`.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `hosts` | one per router | Router `i` runs on host `i mod hosts`. |
+| `datagram_us` | 0 | The cost of a datagram sent or received, with all computation that the next key does not cover. |
+| `key_agreement_us` | 0 | The cost of an X25519 agreement. A key generation costs half as much, a signature the same, a verification twice as much, and a hash, as in proof of work, 1/240. Roster digests are free, because routers share their cache. |
+| `speed_ratio` | 2 | Costs are those of the median host. The slowest host's are up to this many times the fastest one's. |
+| `cold_factor`, `warmup_work` | 1, `"5s"` | Costs are `cold_factor` times as high when the run starts, and after all of a host's routers have crashed. The excess falls by a factor of e per `warmup_work` of work. |
+| `steal` | none | `{ period = "4s", duration = "2s", percent = 50 }`: another program takes that share of every core in the first `duration` of each `period`. |
+| `stalls` | none | `{ median_percent = 2.5, p90_percent = 17, max_percent = 60, duration = "60ms" }`: each core stops at random times, for that mean duration. The percentages are its lost time on the median host, at the 90th percentile and at most. |
+| `transit_us` | 0 | The time of a datagram in the machines' own network, on top of its link's delay. |
+| `slow_hosts` | none | `{ host_percent = 2, factor = 3 }`: all costs of that share of the hosts are multiplied by `factor`, on top of `speed_ratio`. |
+| `missing_links` | none | `{ host_percent = 2, link_percent = 25 }`: that share of the hosts exchanges no datagram with that share of the other hosts. |
+| `link_timers` | `false` | A host's timer lag also delays the datagrams that it sends. Set it to predict `scenario run`, where a link's delay is a timer of the sender. |
+
+A host that `slow_hosts` or `missing_links` selects is *impaired*, from the start of the setup. The seed selects the hosts, and their
+number is rounded up. The checker counts their routers as faulty replicas, and lets their own calls fail or be late, but not be wrong.
+The [report](run-instruments.md#operations) counts their failed lookups separately.

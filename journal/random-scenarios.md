@@ -257,3 +257,38 @@ Above seed 1,000,000, the last 8 seeds of each block use this table in place of 
 
 Above seed 10,000,000, hostile routers also draw the modes `invalid_attachment`, `false_roster` and `claim_contacts`. `GROWTH_DURING_PARTITION` then cuts off
 45% of the routers of a network with 9 to 13 floodfills for 190 to 225 s, and 4 to 12 volunteers join the other side.
+
+## Networks and classes of failures
+
+`scenario explore` generates one scenario per seed: 3 to 42 floodfills, 16 to 32 other routers, round trips of up to 10,
+200 or 400 ms, up to 2% loss, up to half of the other routers behind NAT, and clocks off by up to 3 s. The seed also selects a
+[fault pattern](random-scenarios.md#fault-patterns-by-seed), which `--pattern` can name:
+
+| Faults | Patterns |
+|---|---|
+| Crashes, pauses and partitions | `moving_faults`, `rolling_restart`, `even_split`, `small_network`, `rotation`, `mass_outage`, `hidden_save`, `suspends` |
+| Disks | `lost_disks`, `small_stores`, `rollback`, `erased_founders` |
+| Membership | `membership_changes`, `removed_replicas`, `growth_during_partition`, `opt_outs` |
+| Clocks | `clock_steps`, `shared_clock_step`, `majority_clock_step` |
+| Load | `uplink_surge`, `processor_surge` |
+| Attackers | `hostile_replicas`, `retired_key`, `lapsed_service` |
+| A clock step, a rollback and a retired key | `combined` |
+
+A seed fails on a violation, a stalled setup or an exception in a router. `explore` and `simulate` enable Java assertions, however
+the JVM was started, so a broken invariant is such an exception; `--no-assertions` leaves them off. The command prints one line per
+failure at once, writes its scenario to `failed-seeds/seed-N.toml` (`--out` changes the directory) and exits 1. `scenario simulate`
+reproduces the failure from that file. The summary, and `seed_counts` with `--json`, count the failing seeds in each class, and sum the
+[excused results](../docs/reports.md#correctness) of all seeds:
+
+| Class | [Violations](../docs/reports.md#correctness) |
+|---|---|
+| `wrong_answer` | `wrong_answer`, `save_quorum`, `confirmed_read`, `promise_2`, and `promise_1` with a stale record, `NOT_FOUND` or `REJECTED` |
+| `lost_record` | `promise_4` |
+| `anonymity_leak` | `anonymity` |
+| `exception` | A failed assertion, another exception or a stalled setup. The run's history is not checked. |
+| `late_replication` | `promise_3` |
+| `failed_call` | The rest of `promise_1`, `late_call`, `lookup_availability` and `publish_availability` |
+
+`mvn verify` runs seeds 1 to 24, and `.ci/suites/random-scenarios` seeds 1 to 1,536 and 144 of the higher ones. The suite passes `--tolerate-known-issues`: a seed may then fail
+if the run's faults and tables show the trigger of one open bug in `KnownBug` for every violation, up to that bug's [measured rate](unpinned-tests.md). A seed takes about 4 s of one core. The
+launcher gives `explore` up to 1 GiB of heap and 512 MiB more per thread.

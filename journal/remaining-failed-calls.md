@@ -131,11 +131,11 @@ Here calls end `BUSY` or `UNAVAILABLE` inside the precondition.
 
 | Case | Extent |
 |---|---|
-| `redwater.toml` on 1,000 one-core machines | 18 calls, beside 28.8 million lookups; see [performance](../docs/performance.md#real-machines). |
+| `redwater.toml` on 1,000 one-core machines | 18 calls, beside 28.8 million lookups; see [performance](development-figures.md#real-machines). |
 | A sudden crowd on very slow replicas, with 15% faulty floodfills, or while false crowds exhaust the [limit of pushes](../docs/protocol/attestation.md#sudden-crowds) | Some lookups fail for up to 10 s. |
 | Busy keys saturate their replicas, on machines with little reserve | Lasting failures of 0.2% of the lookups, in 1 of 5 seeds; see [overload](overload-on-sockets.md#1000-simulated-machines). |
-| All one-core machines start together under full load | Lookups fail for about 30 s, and publishes for longer; see [performance](../docs/performance.md#real-machines). |
-| Many aged Sybils arrive at once, on one-core machines | 3 calls; see [performance](../docs/performance.md#real-machines). |
+| All one-core machines start together under full load | Lookups fail for about 30 s, and publishes for longer; see [performance](development-figures.md#real-machines). |
+| Many aged Sybils arrive at once, on one-core machines | 3 calls; see [performance](development-figures.md#real-machines). |
 | A partition leaves a reader with one floodfill and few relays | In 1 of 200 seeds, its first tunnel came too late. |
 | A partition separates a router from its relays, on links of up to 400 ms | The median lookup takes 6.4 s, so a second fault can fail it. With 2% loss alone, none of 1,600 lookups failed. |
 | Relays crash in two waves, each just after the publisher's builds, on such links | The publish [fails](bugs/1147-open-seeds.md). |

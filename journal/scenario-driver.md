@@ -67,3 +67,99 @@ and a partial report 8 KB.
 | `redwater-limits.toml` | 60,000 | The same load, with a crowd, steps up to three times the peak, and the loss of a tenth of the routers; for [several hosts](../docs/multi-host.md) |
 | `million-services.toml` | 60,000 | A million services at the peak, and the same loss; for several hosts |
 | `million-services-slice.toml` | 3,000 | A twentieth of a million services on 10,000 floodfills, a quarter of which crash |
+
+## Hostile modes
+
+These modes apply on real sockets too. A hostile router answers probes and presence requests honestly, so only
+[audits](../docs/protocol/membership.md#eviction) remove it. The testbed marks audits, so that the evasive modes can pass them. As a relay it damages only other routers' tunnels.
+
+| `mode` | Floodfill | Relay |
+|---|---|---|
+| `drop` | Never replies. | Discards builds and cells. |
+| `stall` | Replies after 5 to 30 s. | Handles each datagram after 5 to 30 s. |
+| `ack_and_drop` | Confirms stores, takes their upload and discards it. Serves what it had before. | Builds tunnels and acknowledges cells, but returns no cell. |
+| `stale` | Stores, but serves its oldest version or its oldest unexpired one. | Replays each returning cell within 5 s. |
+| `not_found` | Stores, but denies having any record. | As `ack_and_drop`. |
+| `forge` | Answers lookups and stores with a bad signature, an altered or removed body, another owner's record, its own record, random bytes or an unbacked version. | Flips a bit in each request cell, under a valid link tag. |
+| `busy` | Refuses everything with `BUSY`. | Discards half of the datagrams. |
+| `mixed` | One of the above per request. | One of the above per datagram. |
+
+In reconciliation, `ack_and_drop`, `stale` and `not_found` list no records, and `forge` flips a bit in each reply.
+
+## Settings and diagnosis of a host
+
+A host needs no options. With one core, or with `--threads 1`, it gets the [JVM settings](../docs/cli.md) of `netdb router`, and
+starts faster if `netdb load-classes` has created the class data archive beforehand. A one-core machine has little reserve at
+20 routers and 40 lookups a second.
+
+A host with several routers sends delayed datagrams in batches, up to 8 ms apart, which changes a link's delay by at most an
+eighth and keeps its mean.
+
+| Source | Interval | Content |
+|---|---|---|
+| The output of `run-host` | 5 s | Services saved; publishes and lookups ended and failed, with the latest failure; the process's CPU use; the maximum and mean lag of timers, which is the queueing delay of the event loops |
+| `counters.log` in the data directory | 10 s | The second of the run, then `NAME=INCREASE` for each [router counter](../docs/monitoring.md), summed over the host: datagrams by type, queries by request, refusals and public-key operations |
+
+Both are readable during the run; afterwards, the report has [each host's time](../docs/reports.md#hosts). A host that launches after the start time starts its overdue routers at once, which can overload a one-core machine.
+
+`check-host --clock-allowance` (default 100 ms) is the largest difference between hosts' clocks. A save binds only the lookups that
+begin at least that much later, and each fault is extended by it at both ends.
+
+A host refuses to begin a run whose setup is over. Starting a JVM takes
+about 5 s of CPU time, so give 8 processes per core `--setup 180s`, or the first publishes fail.
+
+The CPU time of a killed process is not counted. A step of a host's clock during the run reaches its routers' wall clocks. The history keeps true time, because it reads
+the wall clock only when the process starts.
+
+## Phases of a run
+
+A router hosts its services [as it does in production](../docs/protocol/directory.md#a-hosts-publish), with its own renewals, retries and repairs. The scenario only gives them new entry points.
+
+| Phase | Length | What happens |
+|---|---|---|
+| Setup | Until every service is saved | Routers start, and services publish at 2 a second per floodfill; both slow down while the host is overloaded. |
+| Warmup | `warmup` | Lookups rise to their full rate over its first three quarters. Answers are checked but not timed. |
+| Measured part | `duration` | Event times count from its start. |
+| Drain | 11 s | No new operation starts. One that is still pending at the end has failed. |
+
+The setup has a fixed length if `setup` is given, if the scenario sets the time of a rotation, and on several hosts. Then only
+publishes slow down, until 20 s before its end, and a warning says if some services were not saved in time. Every run starts at 2030-01-01 12:00 UTC on the routers'
+clocks, so that a seed always gives the same routing keys.
+
+On real sockets each progress line ends with the cores in use and how late timers run. Timers that stay hundreds of
+milliseconds late mean that the machine is too small for the scenario: requests time out, and their retries keep it
+overloaded. The scenarios of 4,000 routers need a large, otherwise idle machine, and a limit of open files above their
+router count.
+
+## Details of scenario keys
+
+These details complete the tables of [scenarios](../docs/scenarios.md#keys).
+
+- The initial floodfills have ages that are uniform from 1 to 365 days, and up to 16 of them are the seeds. Services are spread over the routers that stay honest and never fail permanently.
+- Lookups are shared by all honest, running routers, including those that are cut off or have just started.
+- The phases of `republish_interval` are uniform. A record lives 1.1 times the interval, so its router renews it up to a tenth earlier. Each retry is a new operation.
+- A firewalled router receives only from peers that it sent to within 60 s. A capped uplink queues 1 s of traffic and drops the rest.
+- `known_floodfill_percent` does not apply to the seeds. A padded record has 3 entry points. With `authorized_percent`, every reader is authorized.
+- A positive `percent` chooses at least one router, and may be fractional. With `group` it is a share of that group. Sybils have no role.
+- A crashed router restarts from its disk and the seeds alone. `backup_at` is at most `at`. The first 128 datagrams of a paused router wait in its socket buffer, and those of a suspended one are lost.
+- Clock steps leave timers unaffected. Steps with the same time and offset give floodfills and readers one wrong clock.
+- The checker counts floodfills that have opted out as faulty replicas.
+- Grinding Sybils stops at 256 times the typical work, with the closest identities found.
+- Routers know the time of a `rotate` in advance, and each acts by its own clock. `rotate` events replace the schedule of `rotation_period`.
+- A router without faults submits the document of `change_parameters`. Routers' records have the services' lifetime in such a scenario.
+- A `load` event applies on top of any other, and leaves lifetimes unchanged. Retired services publish at once when the event is undone.
+- The targets of `delegate` start the run with a delegated key, and publish at once with the new one.
+- `rotate`, `change_parameters` and `delegate` take no `duration`.
+
+## The benchmarks
+
+These `netdb scenario` commands take no scenario file. Each accepts `--json`.
+
+| Command | Measures | Takes |
+|---|---|---|
+| `benchmark-floodfill` | Queries per second on one core, and [overload](../docs/overload.md). Needs Linux. | a few minutes |
+| `benchmark-gateway` | A steady rate of lookups through one [gateway](gateway.md#runs-by-interface), with small records or with `--padding`. Needs Linux. | |
+| `benchmark-interfaces` | Publishes and lookups through the command, the HTTP API and the Java API, and a router's start, on a temporary devnet. | 2 minutes |
+| `benchmark-hosting` | Batches of 10 and 10,000 services through each interface on a temporary devnet, and with `--restart` their return after a lapse. Needs Linux. | 10 minutes, and 13 more |
+| `benchmark-memory` | Resident memory of a floodfill process with a table of 2,500, 1,100 records, 130 queries and 7 stores a second. Needs Linux and 2,500 file descriptors. | `--duration`, 10 minutes by default |
+| `benchmark-join` | A new router's time to its first answer, and its idle traffic, among 2,500 simulated floodfills. | 10 minutes |

@@ -43,3 +43,17 @@ average, and its heap held 23 GB after a young collection. [A later run](full-si
 
 The profile is flat: no method has more than 7% of the samples. The top entries are the stand-in's checksum, the event
 queue and hash table lookups, which suggests cache misses.
+
+## The model
+
+`--threads` limits the threads; a run uses at most one per
+100 routers, and only one if the shortest round trip is under 2 ms. Set the heap with `NETDB_JAVA_OPTS=-Xmx16g`.
+
+| Part | Behavior |
+|---|---|
+| Links | A fixed seeded delay per pair of routers, at least 50 µs. Independent loss per datagram. No jitter, duplication or corruption. |
+| NAT, uplinks, partitions | As on real sockets: the same code decides. A partition drops datagrams when they are sent. |
+| Disk | A write is durable 5 ms after its call. A crash loses all writes that are not. |
+| Pause | Timers and storage callbacks wait, 128 datagrams are buffered, and clocks keep running. |
+| Processor | Computation takes no time, unless the scenario has a [`[processor]`](../docs/simulator.md#processors) table. |
+| Cryptography | SHA-256 is real. The rest is a stand-in with the same sizes, built on a 64-bit checksum: it detects wrong keys, forged signatures and altered bits, but is not secure. `--real-crypto` selects the production primitives, and with them other keys and placements. The report names the choice. |

@@ -111,7 +111,7 @@ run on the original workload.
 
 All figures are from the [simulator](../docs/simulator.md) with stand-in cryptography, links of 20 to 200 ms and 0.5% loss. It runs
 in virtual time, so they do not depend on the hardware. *Failed* is any result but `FOUND`. The figures were recorded in commits `cff56d5` and
-`762c0fa`, before the congestion window and the hedge budget, so today's tails may differ. [Performance](../docs/performance.md#real-machines) has a later run with Sybils on real machines.
+`762c0fa`, before the congestion window and the hedge budget, so today's tails may differ. [The page of figures](development-figures.md#real-machines) has a later run with Sybils on real machines.
 
 ### Sybils
 

@@ -57,3 +57,30 @@ in 82 and 83 s of CPU. Under a surge with 79,277 failed lookups, and with unreli
 
 Further attempts, cell repair, timeouts and a proxy's parts include the queueing within them. On sockets the testbed appends up to 109 bytes
 to each datagram, which count as no traffic.
+
+## The parts of the breakdown
+
+`latency_breakdown`, also in each segment, divides the critical path of every lookup by cause. `median` covers the lookups from p45 to p55, and
+`slowest_percent` those above p99. Each has `mean_ms`, and `parts_ms`, which adds up to it. `hot_keys` (live, with over 250 lookups a
+second), `other_keys`, `missing_keys` and `publishes` have the same two fields and a `count`.
+
+| Part | Time |
+|---|---|
+| `origin_wait` | Until the first attempt has a permit, or until a later call's operation that answers this one. For a publish, also a lookup that it has stopped waiting for. |
+| `tunnel_wait` | From then until there is a table and a tunnel. |
+| `link_delay` | The scenario's delay on the tunnel and to the first replica that replies, both ways. |
+| `quorum_wait` | Further link delay until the last relay has its quorum, including that of replaced or repeated queries. |
+| `fan_out_timeout` | The last relay waits for a reply that does not come. |
+| `record_transfer` | A record is pulled after the quorum, or a replica waits for its upload or flood. |
+| `cell_repair` | From a lost cell until its retransmission. |
+| `proxy_batch`, `proxy_attestation` | A proxy holds the query or its answer, and asks the replicas. |
+| `further_attempts_silence`, `_response`, `_refusal` | From the first attempt until the one that completes the call, with backoffs and permits. The suffix tells whether the earlier attempt got no response, an insufficient one, or `BUSY`. |
+| `version_fsync`, `record_fsync`, `counter_announcement` | The reader saves the version; a replica saves the record, and announces its write counter. |
+| `uplink_queue` | In the scenario's capped uplinks. |
+| `computation`, `late_timers` | In the routers' tasks, and from a timer's deadline until it runs. On sockets each link's delay is such a timer. |
+| `host_queue` | A received datagram waits for a simulated processor, a paused router or a router's own queue. |
+| `network_transit` | On sockets, from a write to the read: the real network and the receiver's socket buffer. Busy event loops add about as much here as to `late_timers`, so the difference estimates the network's share. |
+| `failure_penalty` | What a failed call lacks of 10 s. |
+| `unexplained` | The rest, such as a hostile relay's stall. |
+
+Further attempts, cell repair, timeouts and a proxy's parts include the queueing within them.

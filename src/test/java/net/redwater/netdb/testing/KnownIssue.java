@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssueExtension.class)
 public @interface KnownIssue {
-    /** The bug's number in docs/known-issues.md. */
+    /** The bug's number in docs/known-issues.md, or among the inherent limits in docs/guarantees.md. */
     String bug();
 
     /** Text that the message of the expected {@link AssertionError} contains. */

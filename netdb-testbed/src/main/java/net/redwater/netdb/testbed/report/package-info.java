@@ -1,4 +1,4 @@
-/** Mergeable results of a run, and their presentation as JSON, text, HTML and SVG. docs/reports.md lists the fields. */
+/** Mergeable results of a run, and their presentation as JSON, text, HTML and SVG. See docs/reports.md. */
 @NullMarked
 package net.redwater.netdb.testbed.report;
 

@@ -3,7 +3,7 @@ package net.redwater.netdb.testbed.trace;
 import java.util.List;
 import java.util.Locale;
 
-/** A cause of latency. docs/reports.md defines each. */
+/** A cause of latency. journal/tracing.md defines each. */
 public enum LatencyPart {
     ORIGIN_WAIT,
     TUNNEL_WAIT,
