@@ -163,3 +163,26 @@ their answers add up to quorums. It sends an attachment only for a `PULL`, and r
 
 A tunnel is charged for its cells in both directions and for the queries and uploads that it causes. One that takes over an eighth
 of a full share loses its probes and the backward cells that it has not asked for, and at 2.5 times that backlog all cells.
+
+## Rules of admission
+
+Floodfills and candidates edit their rosters at multiples of 10 s on the peers' median clock. Each probes one floodfill a second,
+and fetches its gossip if that differs. Gossip names only what its sender has verified, and the receiver verifies it again.
+
+A volunteer sends `ANNOUNCE` to 8 floodfills until most admit it. A floodfill admits an announcement if:
+
+- The signature is valid, no other key has the position, and a probe of the entry's endpoint returns its ID.
+- The opt-in time is about now, or the one that the floodfill knows for this key.
+- The activation is a multiple of 10 s, soon after the end of probation or the earliest time of which all can learn. An address change
+  repeats both times of the listed entry.
+- It is among the 32 best entries with that activation, or changes a listed one. The score is the SHA-256 hash of the activation and the address prefix, as a fraction of 1,
+  plus the number of entries of that prefix with a lower position; the lowest is best. Others are *deferred*, and announce a later activation. Only one without an age restarts its probation for that.
+  A removed member's first announcement is admitted and gossiped even without a slot, so that its successors can copy its records.
+- Its prefix has at most 8 candidates. Unless it counts toward that prefix already, the prefix also has at most 16 floodfills, or a 24th of the table.
+  Candidates, founders and the members removed in the last 2 days count. Without `address_prefix_rules` each key is its own prefix.
+
+A volunteer learns of earlier removals with `GET_FORMER_MEMBERS`, and of its own age, if it has lost its entry, with `GET_AGE`. It accepts only what most of 15 floodfills,
+and at least 2, report.
+
+A floodfill lists the entry 60 s before the activation, if the candidate still answers, or one slot later. It never gives less notice, so that a [split](../docs/protocol/membership.md#splits) is detected first.
+An address change is announced and listed also during an isolation or a split, and without a current table.

@@ -34,3 +34,14 @@ guessable one that an operator wrote.
 | A client without the token reads health, metrics or the console | They show no IP address, service address or looked-up key. | They show the router's activity. |
 | A local process listens on the API port | Commands [authenticate the router](../docs/http-api.md#authenticating-the-router) before they send the token or a request. | Other clients must do so themselves. |
 | Someone reads the data directory after a service was withdrawn | The withdrawal, and every start, rewrites `state.db` and truncates its log. | Backups, snapshots, swap and the file system's free blocks may keep the key. With a restricted service's address, `state.db` shows that the router has hosted it, and when it last saw its record. It also keeps, without a time limit, a keyed hash for each delegated service that an identity has read, which that identity's secret and the address reveal. Encrypt the disk. |
+
+## Remaining risks to a router's host
+
+- On a public network routers send only to public addresses, but a peer can direct datagrams to other UDP ports of those, the host's own included.
+- A peer that names unused addresses on the router's subnet can make it lose datagrams, and on a large subnet can fill the kernel's neighbor table.
+- A peer can use up a monthly quota. The router then stops serving, which shows its total traffic, and a floodfill loses its age. Seniors should have no quota.
+- A web page can time how fast a connection to the API port fails.
+- A client without the token sees the router's activity in health, metrics and the console, but no address or key. It can deny pipelining to other such clients.
+- Another local process can listen on the API port. Commands [authenticate the router](../docs/http-api.md#authenticating-the-router) first, and other clients must do so themselves.
+- A withdrawal erases the service's key from `state.db`, but backups, snapshots, swap and free blocks may keep it. With a restricted service's address, `state.db` shows that the router has hosted it, and when it last saw its record.
+  With an identity's secret and a delegated service's address, it shows that the identity has read that service, without a time limit. Encrypt the disk.

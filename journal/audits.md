@@ -104,3 +104,29 @@ and an overloaded or degraded floodfill sends none.
 | Return | The key is refused for an hour, and its age for 2 days. So it starts a new probation, and its health says why. |
 
 The [threat model](../docs/threat-model.md#floodfills-that-do-not-serve) has the limits.
+
+## Attacks on audits
+
+A floodfill that drops or stalls all requests, always says `BUSY`, or forgets or denies its records is [evicted](../docs/protocol/membership.md#eviction), and loses its age. An audit is an ordinary
+query from a last relay, under a new ephemeral key, and no call causes one (R12).
+
+| Attack | Result |
+|---|---|
+| Liars and hostile relays frame an honest floodfill | With under half of the voters and half of the relays, a count succeeds less than once in 10⁹ (calculated). With 5% liars it takes about 90% of the relays, which can then evict honest floodfills one after another. Relays need no age. |
+| It is overloaded on purpose | It stays unless it serves almost none of the audits for 10 minutes, while random others serve theirs. |
+| False reports | Each floodfill audits the member once in 5 minutes, and stores at most 8 records for that, then one per 2 minutes. |
+| It claims to be overloaded, or not ready | Its eviction takes about 12 minutes longer, or 90. |
+| It serves while gossip names it, serves part of the audits, or is warned by last relays, which can tell an audit's targets from a key's replicas | **It stays listed.** So does one that refuses all stores, fails only chosen keys, serves old versions, or leaves before its conviction. The quorums remain the defense. |
+
+## Steps of an eviction
+
+In a table of over 16, floodfills **audit** each other with ordinary lookups and stores, each request through a new tunnel, so that a member cannot tell an audit from a client (R20).
+`Auditor` has the schedule, `EvictionRules` the thresholds, and the [threat model](../docs/threat-model.md#floodfills-that-do-not-serve) the limits.
+
+| Step | Rule |
+|---|---|
+| Count a failure | A failure counts only if 3 of 4 random floodfills pass in the same request, none of them is `BUSY`, and the suspect then answers a probe. Each success discards all failures. So does a store that is refused as `BUSY`, which a full disk or store explains. Gossip only names suspects. |
+| Convict | A floodfill convicts after its own failures through 8 distinct last relays, or 4 among over 100 voters. It needs more, over a longer time, after claims of overload, a catch-up or a restart. It then stops vouching, and sends `NOTIFY_CONVICTION` with each failure. |
+| Notice | From 60 s after a notice, the member serves only while a third [vouch](../docs/protocol/membership.md#agreement) for it, until a count that began after the latest notice succeeds. |
+| Prepare and remove | The eviction proceeds like a [removal](../docs/protocol/membership.md#agreement), 60 s after the first notice and 2 more failures, with `CHECK_EVICTION`. Prepared and silent members stay under a third. A refused eviction blocks nothing. |
+| Return | The key is refused for an hour, and its age for 2 days, so it starts a new probation. |

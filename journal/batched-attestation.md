@@ -166,3 +166,45 @@ fails, when its rank exceeds 1.5 times the range, or when the proxy count has gr
 Refusals of proxies never end a lookup, because they may be lies. From 4 s on, one attempt sends `PROXY` to 3 members of the
 closest group and to as many other seniors as make 3 of the senior group, and awaits them all. A replica with a standing queue refuses it, and after a failure the identity sends no other for that key for 30 s. So a crowd cannot keep its replicas saturated. With at most 2 faulty members in either group, the lookup thus reaches an honest
 proxy whatever all other floodfills do. It returns to direct queries only when no floodfill is left to ask.
+
+## Policy of proxies and clients
+
+A query joins the key's next batch, never one that has been sent (R10). A batch has at most 256 queries, and goes to the read quorum whose intervals end first.
+An attestation is valid if its signature is, and the proxy holds an authentic record at least as new. The proxy answers with the read quorums, or else with a read quorum
+of the seniors, or else with all that it has.
+
+| Class | Purpose |
+|---|---|
+| `KeyBatcher`, `ReplicaSchedule` | They decide when a batch is sent, and to which replicas. |
+| `ClosestGroupHealth`, `SeniorGroupHealth` | They stop batches from waiting for a group that has failed. |
+| `BatchBackoff` | It postpones small batches after a failure, so that proxies cannot keep the replicas saturated. |
+| `ProxyBudget` | It refuses excess queries with `BUSY`, and limits small batches, so that queries for cold keys cannot be amplified. |
+| `AnswerQueue` | It sends answers only after the floodfill's other traffic. |
+
+A key becomes hot for an identity when 3 replicas refer or shed it, among them a senior. After a failed attempt less evidence suffices, because saturated replicas get no
+referral out. The identity's referral is the median of at least 3 answers or attestations, kept within the range of the seniors' values, since some may be lies (`ReferralVote`).
+
+Proxies are **ranked** by `position x (suffix | 1)` as a signed 64-bit integer without its low 16 bits, where `suffix` is the routing key's last 8 bytes. Seniors precede
+all others, because Sybils can choose a position but not an age, and replicas are left out. A client draws from the first `proxy count` ranks, so that each proxy gets enough
+queries to batch, and from up to 448 after failures (`ProxySelector`). A later lookup reuses a proxy and a known stamp only through the tunnel that delivered them.
+
+Refusals of proxies never end a lookup, because they may be lies. From 4 s on, one attempt sends `PROXY` to 3 members of each replica group. With at most 2 faulty members in
+either group, the lookup thus reaches an honest proxy whatever all other floodfills do. But a replica with a standing queue refuses it, and the identity then backs off, so a crowd
+cannot keep its replicas saturated.
+
+## Limits of proxied lookups
+
+- A proxy learns the routing key and the last relay, as a replica does. The last relay can tell a proxied lookup from a
+  direct one, and can recognize a hot key by its proxies, as it can by its replicas.
+- A replica that is the client's first hop may receive the proxy's `ATTEST`. Only timing relates it to the client.
+- The replicas receive a sudden crowd's full rate for about half a second. Anyone can exhaust the limit of pushes with false crowds; the list then
+  reaches an identity with its next lookup or its router's next poll, and a large crowd fails lookups meanwhile.
+- Without its witnesses and the seniors' quorum, a hot key needs 4 attempts per lookup, and has a p99 of about 2.5 s.
+- Sybils that are as old as the seniors can take a key's first ranks, and delay its lookups by 3 s or more. They cannot
+  cause a wrong answer.
+- If the first ranks of both orders are faulty (bug 900), a key's lookups take over 4 s, and the key sustains only what its 8 closest admit
+  as proxies: 440 to 780 lookups a second at 128 KB/s (calculated). A fallback request that a relay loses is not repeated, and a last
+  relay that lies can suppress the fallback.
+- One hostile floodfill can list a key, and 16 witnesses can fill the list. Anyone can make a key hot by looking it up. Both cost only delay.
+- Every proxy in use costs the replicas a batch per second or more, so a key has at most 448 proxies. Proxies do not batch for
+  each other.

@@ -350,3 +350,30 @@ A host also claims after replicas in [gaps](../docs/protocol/directory.md#catch-
 All of them go through the service's own tunnels, and share one deadline, 9.3 s after the call. Calls sign in their order, and a lookup or a claim serves all that were waiting at its start.
 The store after a claim solves for the claim's proof of work at once, and its backoff averages at most 800 ms.
 Of restricted records with one list that are ready together, only the last is signed. For its first 2 s, a call waits for the results of earlier calls with other keys of the service.
+
+## Rules of a host's publish
+
+The host holds its term for one lifetime after the claim or its last saved record, and until it is shown a higher one. It then claims again. A term also ends at a random age,
+because its number is a time. A restarted host continues the term of its last saved record, but claims before a change of readers or a withdrawal.
+`HostTerm` holds this state, and `TermRules` the rules that the model test enumerates.
+
+A **wide save** lacks at most 4 of the 16 seats, where a member of both groups has two, or at most one senior. Every confirmed save is wide. A claim that raises the generation needs one.
+So does a term's first save under each routing key, if the record has a generation or the retained flag; with an ordinary save it is served and renewed, but `UNAVAILABLE`.
+
+Without an explicit [widening](../docs/services.md#change-the-readers), a host signs nothing that has a reader whom the newest record, or the last one that it remembers,
+excludes. If the newest has expired, the newest live one binds too.
+
+A primary's record carries the live entry points of every other labelled host in the newest record that it knows, unless another key signed that, or it lacks one of the new record's readers.
+None outlasts the record that it came from. A standby carries only those of its own record. A host whose record carries others claims at once if one of those has expired, or after half a lifetime.
+
+The holder of a term publishes with one store, and another host with a claim and a store. A lookup comes first if the call depends on the current record, as a change of readers
+or a takeover does. All these requests go through the service's own tunnels and share one deadline, and calls sign in their order (`PublishQueue`).
+
+| A call signs no further version if | Its result |
+|---|---|
+| Its publication or registration has ended. A withdrawal continues. | `UNAVAILABLE` |
+| A later call with another key of the service has signed on this router | That of the version that it has signed, or `UNAVAILABLE` |
+| The router has ever seen a record that retires its key, or is shown such a claim | `REJECTED`, or after a claim `UNAVAILABLE` if the call has signed |
+| It is a master key's withdrawal, and is shown a delegation that was issued and used after the call | `UNAVAILABLE` |
+| It is a standby's, and is shown another host's record that is live beyond the takeover time | `STANDBY` |
+| It is saved on 6 of the closest, and then shown a later record: any for a public record, one with the same readers for a restricted one, or a withdrawal for a withdrawal. A hosted record must already have been signed above another. | `SAVED` |

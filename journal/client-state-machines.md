@@ -74,3 +74,19 @@ seniors only, so that others' attachments cannot displace theirs.
 
 A replica that was [pulled](../docs/protocol/exchange.md#request-and-response) and is still missing has not delivered the record. While another replica claims
 the record, retries through the same tunnel leave it out. Other tunnels still ask it, because its last relay may lie, but fetch one more attachment for it.
+
+## Rules of a direct lookup
+
+The first request asks for the confirmed quorum and one attachment, and a retry asks the replicas whose answers are missing (`DirectLookup`).
+If a replica has not delivered the record, the retry pulls it from another (`PulledReplicas`).
+
+An answer counts once the client holds an authentic record at least as new as the answer's stamp, and no later refusal cancels it.
+A replica that sends an invalid record is not asked again.
+
+The client saves the newest version, and returns `FOUND`, or `NOT_FOUND` if there is no record or the newest has expired or
+is a withdrawal. `UNAVAILABLE` carries the newest live record that it has seen, marked as possibly outdated.
+
+An identity keeps in memory the last 32 records that it accepted from fewer than 5 of the closest group,
+and any accepted record while other lookups of its key are in progress.
+If the replicas' newest record is older than a version that it has seen, it returns that copy, provided
+that theirs is live or the read is confirmed. Otherwise it keeps asking while that version is live, and ends with `UNAVAILABLE`.

@@ -85,3 +85,11 @@ An identity's calls for one key share operations, always one that starts after t
 its answer also ends the earlier calls. While a key has two operations in progress, its next calls wait for up to 1 s.
 If their operation times out without a last known record, a second one uses the time that the later of them have left. An identity with
 4,096 calls in progress gets `BUSY` at once.
+
+## Rules of the origin's windows
+
+An operation waits on its own router, where that costs the network nothing, and only its deadline ends it (O3). Each attempt takes a permit from two congestion windows
+(`AttemptQueue`). The identity's window follows only the refusals that this identity gets (R12), and the router's follows its own pressure. Timeouts change neither, and a window
+never falls below 4, so faked refusals cannot stall an identity. Publishes that prevent a lapse go first.
+
+An identity's calls for one key share operations, always one that starts after the call (R10, `SharedLookups`). A call beyond the identity's limit, 4,096 by default (`ClientLimits`), gets `BUSY` at once.

@@ -103,3 +103,14 @@ showed a removal. `RemovalEstimator.massOutages` counts members, so it probably 
 ## Rare limits
 
 - A floodfill without stored cutoffs takes those of the last two promotions. They differ from the others' if removals have been blocked for longer.
+
+## Rules of the electorate
+
+Every share of a table on this page, such as a third or half, is a share of its **electorate**. The other members are replicas too, and serve only while they reach it.
+So newcomers can neither block a removal nor make one, however many they are.
+
+| Rule | Detail |
+|---|---|
+| Age | A member votes 30 probations after its opt-in, or once it has half of the network's age. The 16 oldest members always vote. |
+| Promotion | The cutoff for the opt-in time advances once per probation, and at most every 4 [loss timeouts](../docs/protocol/membership.md#splits). |
+| Joint phase | A floodfill stores its cutoffs, and each threshold must hold for all of them. It drops the former ones a loss timeout after the promotion or its start, while no removal is blocked. |

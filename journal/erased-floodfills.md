@@ -73,3 +73,23 @@ unseen. Three of those 1,700 failed; [polls-during-changes.md](polls-during-chan
 
 - A former member can make founders that were erased together restore an old roster, if no newer backup arrives. If most of its members have left, the operators must declare a recovery.
 - False reports of lost rosters make founders that keep only `records.db` form a network, as if they had lost that too.
+
+## Backups and the flags of votes
+
+A founder that has lost its roster, or is restored to a time before the network grew, knows only the other founders. So each of the first 16 founders gives the members a
+**backup** of its roster while that has later members: all entries, or 60 with the oldest later members first. Only the founder can compute its MAC.
+Members keep offering their backups to each founder, also after its removal.
+
+A founder that finds only founders in its polls restores the newest authentic backup, unless the later members have left since, or a recovery has removed them. It stops answering,
+polls the backup's members, and catches up as after a lost disk. A backup that is newer than the last one it remembers issuing proves a restore.
+
+Erased founders must not form a second network beside the grown one. So they wait 5 s for backups before they confirm the founders' roster to each other, and refuse it
+if the range in a kept `records.db` shows a table whose later members would make a [split](../docs/protocol/membership.md#splits). Volunteers that have lost their rosters too send `REPORT_ROSTER_LOSS`,
+and do not count toward that split. A vote states why its roster has no later member ([details](erased-floodfills.md#all-rules-for-erased-founders)):
+
+| Flag | The voter | Effect |
+|---|---|---|
+| *Awaits backups* | Is a founder in the first 5 s after a restart | A new router ignores the vote. |
+| *Only founders* | Remembers no later member | A router ignores the vote if the later members of its table would make a split. |
+| *Later members left* | Has seen the last later member leave | A majority of such fresh votes lets an erased founder accept the founders' roster. |
+| *Recovered* | Has had a recovery whose survivors are all founders | Only members that were established after the recovery count toward the split, and earlier backups are obsolete. |

@@ -70,3 +70,27 @@ its target's round trip plus a margin for jitter.
 
 The timeout ends any state, and sends the response if that has not happened. A relay resolves positions only in its own
 floodfill tables, so it reaches no other host. It [refuses](../docs/protocol/overload.md#relays) requests while it runs 1,024 fan-outs, or they hold 8 MiB of replies and attachments. Beyond 16 MiB it drops those.
+
+## Policy and limits of the fan-out
+
+The fan-out chooses a random `query_id` for each target. Both sides match datagrams by source endpoint and `query_id`,
+and ignore the rest. A target remembers a query for 3 s, or a direct one that awaits its pull or upload for at least 10 s, in 16 MiB, and answers a repetition with the same reply, or with an
+UPLOAD_REQUEST for the missing fragments. Behind a queue of its uplink or processor, it does so only for upkeep. An encrypted blob is cut into at most 6 fragments of 1,218 bytes, the last one
+possibly shorter. `numbering` is 16 times the fragment's index plus the fragment count. Bit i of a mask asks for fragment
+
+The fan-out queries every target that is no spare, and as many spares as the rules need, preferring the fastest (`TargetSelection`). If late replies or refusals leave a rule short,
+it queries more spares or repeats a late query, at the expense of the [redundancy budget](../docs/overload.md#rules) (O1). It pulls offered attachments up to the request's limit
+(`AttachmentFetcher`). It sends an upload to every target if the request says so or its uplink has room, and otherwise first to one, which floods it (`UploadSender`).
+
+The response is sent once the rules hold or have become impossible, and no attachment is awaited. A request without rules waits for every target. `FanOut` has the states.
+
+The timeout always ends a fan-out, with the replies that have arrived. A relay resolves positions only in its own floodfill tables, so it reaches no other host.
+It [refuses](../docs/protocol/overload.md#relays) requests while it runs 1,024 fan-outs, or they hold 8 MiB of replies and attachments.
+
+- Queries have no forward secrecy against theft of the target's encryption key, or of a sending floodfill's.
+- The last relay sees the targets, all sizes, and which targets refuse or offer an attachment. It can hold back the query
+  of each target, at most 12 in a lookup's first request, and send it once before it expires: within 68 s by default.
+- A restarted target answers a query a second time if the origin's estimate of the time was ahead of that eighth's by more than
+  the downtime.
+- A target can link the queries that one tunnel sends it; see the [threat model](../docs/threat-model.md).
+- A router delivers datagrams for its own endpoint itself. Two routers behind one NAT without hairpinning cannot reach each other.

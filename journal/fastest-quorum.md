@@ -65,3 +65,9 @@ loss row became 1.45 and 36.6.
 - Repeating a query only once did not lengthen the tail under loss, because spares replace lost queries sooner than repetitions do.
 - The package did not shrink. The state machine lost its special cases, but sessions, tokens, the replay guard and the table of
   peers took it from 2,500 to 3,550 lines.
+
+## When an operation ends
+
+The weaker quorums wait so that no single last relay chooses the replies. A lookup with provisional answers from f + 1 of a group also waits for the missing replicas
+through every tunnel, as far as its time allows (`MissingReplicaSearch`). Without a quorum, the result is `BUSY` if a replica or a relay was, `REJECTED` if 3 seniors gave
+the same reason, and else `UNAVAILABLE`. The timeout is at most 9.3 s from the call.

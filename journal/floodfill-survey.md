@@ -65,3 +65,17 @@ The patterns are even splits, mass outages and rollbacks. Each figure is one run
 The patched generator rejected one scenario, which ended each run of the first column after 700 seeds or more. Every large gain comes with taking a floodfill as
 a first hop on less evidence, and that floodfill sees the origin's address. So we kept only C, and this cause remains: seeds 4100262, 4404843, 4503467 and 4813515.
 In 4432107 a tunnel's probe timeout was 6.7 s, apparently because a pause had entered its round-trip estimate.
+
+## Rules of the survey
+
+Each router pings random floodfills with [`RELAY_PING`](../docs/protocol/presence.md), to learn which it can reach (`FloodfillSurvey`). No lookup, publish or failed tunnel causes a direct ping,
+so a floodfill cannot attribute a build or query to the source of one (R11).
+
+A partition breaks most random paths, so a pool that gets too few tunnels also builds through reachable floodfills (`FloodfillFallback`). A floodfill is a first hop only if no
+other is reachable. It never becomes sticky, and the pool keeps a tunnel with another first hop to query it (R11).
+
+### What tunnels do not hide
+
+Cells are neither delayed nor mixed with cover traffic. An observer of both ends, or a first hop that colludes with the last
+relay or a floodfill, can correlate timing and counts. Every relay sees a cell's size class and role, which separate lookups from
+stores, and found records from missing ones.

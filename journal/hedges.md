@@ -58,3 +58,11 @@ Exploration seed 566 failed a private publish in a surge. Its lookup's first att
 until it was overdue, and the store had 2.9 s left. A host's lookup now hedges its first attempt through an unused tunnel, once its last relay's shortest timeout has passed. The first form hedged after 600 ms, also through the same tunnel: with two silent replicas
 it repeated nearly every lookup, and seed 1338 failed two publishes. Letting the store take the tunnel that had served the lookup did not save that publish, and was dropped.
 The gain is shown on that seed only.
+
+## Rules of attempts
+
+An operation sends each attempt with a [permit](../docs/protocol/overload.md#origins), through the tunnel that has the fewest relays in common with its earlier ones. The next attempt
+follows only when the latest has been answered, refused or is overdue (O1). `AttemptScheduler` has the timing, and makes two exceptions, which `HedgeBudget` limits:
+
+- A **hedge** is sent while the latest attempt is in flight, if that is probably lost.
+- A lookup that needs a response through every tunnel **pipelines** its attempts. Their responses count in the order of sending, so no last relay gains from being fast.

@@ -92,3 +92,11 @@ starts its first lookup of a listed key at proxies. No lookup changes its router
 
 A poll takes up to 25 s, so for 30 s after a key is listed or reaches a higher level, floodfills also append it to their
 [answers](../docs/protocol/directory.md#replies-to-lookup-store-and-flood), at most 3 keys each. An identity adopts these by the same vote, from its next lookup of any key.
+
+## Limits of the list
+
+Floodfills gossip valid notices, and list a key for 150 s (`HotKeyRegistry`). A list has at most 32 keys, and 2 per signer. [Votes](../docs/protocol/membership.md#polls) carry it as one `u32` per key:
+29 bits of the position, then the level. A router adopts the keys that at least 4 votes and three quarters of a poll have. An identity starts its first lookup of a listed key
+at proxies. No lookup changes its router's list (R12).
+
+A poll takes up to 25 s, so floodfills also append up to 3 newly listed keys to their [answers](../docs/protocol/directory.md#replies-to-lookup-store-and-flood). An identity adopts these by the same vote.

@@ -109,3 +109,14 @@ that a majority of lying replicas declares hot, and did not trace it.
 
 With `republish_interval = "20s"`, 11,490 of 120,206 lookups of the target ended `NOT_FOUND`, and none was a violation: a record
 then lives 22 s, and clocks are off by up to 5. With the same republishes and a lifetime of 110 s all were found.
+
+## Rates and referrals
+
+A replica answers at most 250 direct lookups of one key per second, or as many as fit into a quarter of its bandwidth. Above that **direct rate** it refers
+the key's lookups to proxies. `KeyCapacity` has this rate, and those of attestations and proxies.
+
+A replica treats `ATTEST` as it does `LOOKUP` (R7), and signs the answer. It refuses a [sender](../docs/protocol/exchange.md#senders) that is no floodfill. The reply's **interval** tells
+the proxy how long to wait before it asks this replica again (`Attester`).
+
+A key's rate includes the lookups that proxies report, each proxy's only up to the direct rate. From it `ReferralPolicy` derives the referral, which every answer and
+attestation of that key carries. A referral names no proxy. A congested replica also **sheds** a key far above the direct rate, with a `BUSY` datagram that has the hot-key flag.

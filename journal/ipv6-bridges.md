@@ -47,3 +47,26 @@ and not among its few dual-stack relays: `PrefixDiversityTest` found both first 
 
 The forwarding has no model. Reading found no way to amplify, to reach a non-member or to pass for the bridge, and tests now state each: `BridgeServerTest` rewrites 50,000 mutated datagrams,
 none of which grows, and lets other addresses try a session. `HostileMembershipTest` sends a bridged announcement. The refusal of a bridged report of a lost roster shares that check, and has no test of its own.
+
+## Policy of bridges and their clients
+
+A BRIDGE_QUERY with a valid token and a target in the table opens a session for 15 s and 48 datagrams; a bridge opens 500 a second, within its share for relaying.
+The query's further datagrams travel unwrapped, in both directions. The bridge replaces the `query_id` with a random one, XORs the target's token with a secret mask, and sets flag 32 of a QUERY.
+
+A target gives such a query no floodfill's priority. It serves the types that may come through a tunnel, DOCUMENT, and MEMBERSHIP except announcements and reports of a lost roster.
+
+### The IPv6 router
+
+A router that is no floodfill or candidate looks for bridges if IPv4 gives no reply for 1 s after its start, or later for 10 s and 8 queries. It then copies one query
+to IPv4 every 10 s, and returns there at the first reply.
+
+It keeps 4 random bridges in distinct prefixes for 5 minutes each, from its table or else from the seeds with an IPv6 address. It replaces one that leaves 3 queries unanswered for 1.5 s.
+It still draws voters and sources from all floodfills, and authenticates each reply.
+
+First hops are the dual-stack relays of its sample, in distinct prefixes, or else dual-stack floodfills. It stores their IPv6 endpoints. The later relays are drawn as usual.
+
+- A first hop can tell that a tunnel from an IPv6 address starts there.
+- No one tests a stated IPv6 endpoint. A filtered one is replaced like a dead first hop or bridge.
+- Calls can fail for 10 s or more after a running router loses IPv4.
+- A bridged router gets no [pushes](../docs/protocol/attestation.md#sudden-crowds), so it learns of hot keys from polls and answers.
+- A router without IPv6 cannot use an IPv6 network.

@@ -168,3 +168,11 @@ While members fall silent at a quarter of the budget's rate, all removals wait, 
   that finding the silent members takes, and one that members bridge only by the second count. Its start is dated back by the former.
 - A large loss costs each floodfill two probes per member, and a count per 100, so its removal takes minutes ([measurements](large-tables.md)).
 - A side with little more than a third of thousands of floodfills is cut off until it has found the others silent.
+
+## Rules of counts
+
+A count asks members in random order. A sample **proves** a quorum if a table with one agreement too few gives it with a probability of at most 10⁻⁹. Otherwise it
+grows until it is exact, which it always is in a table of up to 32. Members that are known to be silent, `BUSY` or unanswered count against the quorum.
+
+The **census** is a floodfill's random probes of the last minute. In a table of over 100 it must prove a third, or the floodfill is cut off, and half, or its
+[majority lease](../docs/protocol/membership.md#splits) is not renewed. A proof dates from its oldest probe. The **count timeout** is 0.1 s per member of the table, from 10 to 120 s.

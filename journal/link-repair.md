@@ -86,3 +86,9 @@ A cell of high redundancy and at most 432 bytes is sent twice, 10 ms apart, in e
 acknowledgment. Both stop once the link or the router has received about 1,000 cells without a loss.
 All of this is paid from the router's [redundancy budget](../docs/overload.md#rules). A router without slack only reports gaps, and
 retransmits only the cells that a gap proves lost.
+
+## Rules of retransmission
+
+A cell is retransmitted at most once (`RetransmissionQueue`). A receiver sends a `LINK_ACK` unasked after a gap, and when a response is overdue. After two timeouts in a row,
+a relay sends a stall notice, which each relay passes toward the origin. On a lossy link, a small cell of high redundancy is sent twice. The router's
+[redundancy budget](../docs/overload.md#rules) pays for all of this.

@@ -56,3 +56,31 @@ that count per group, so a majority that is ready in one group is a read. `Repli
 - A floodfill that restarts during a forward step takes its end for a backward step, and refuses keys whose epoch differs for a retention (2188).
 
 [Failures after a clock step](after-a-clock-step.md) has the corrections that followed.
+
+## Results after a step
+
+The floodfills may be wrong or lying, and a step of most clocks may be undone. So a result must hold by the wall time, the system clock and the time before such a step.
+These cases give `UNAVAILABLE`, with the offset in the message:
+
+| Instead of | If |
+|---|---|
+| `FOUND` | By the system clock the record or all of its entry points have expired (promise 2), or the key is in a later epoch, beyond the skew |
+| `FOUND` | Most floodfills have jumped into a later epoch, and the record is dated within the skipped time, so an earlier step dated it |
+| `NOT_FOUND` | By the system clock the newest record is live, or the key is in another epoch, beyond the skew |
+| `NOT_FOUND` | The network's time has advanced by more than the skew within one retention, and by the former time the record is live or the key is in another epoch |
+| `NOT_FOUND` | The newest record is no withdrawal, and would be live if its times were later by its [rewind](../docs/protocol/time.md#publish-times) |
+| Either | The wall time has been set back within the longest retention, and by the former time the key is in a later epoch. A floodfill's start behind its [stored time](../docs/protocol/time.md#recent-steps) counts too. |
+
+A record that is dated more than the skew ahead of the reader gives `UNAVAILABLE` too.
+
+Publish times and versions follow the wall time, corrected by an offset that most recent peers see (`ClockOffsetEstimator`). Each service adds [an offset of its own](../docs/protocol/records.md).
+Expiries that an application sets on entry points are published as given. A version is not dated before its predecessor, so a backward step does not shorten a record's life.
+Only if a third of the seniors refuse the inherited date as future-dated does the publisher sign the next version with its current time.
+
+A step of most clocks may be undone, and a suspend of the whole network looks like a forward one. For one retention after either:
+
+- A publish gives `UNAVAILABLE` if by the former time its record would span an epoch in which it is not stored. A hosted
+  service republishes it on the usual schedule. A suspend of one machine has no such effect.
+- After a backward step beyond the skew, each record states that step as its [rewind](../docs/protocol/records.md#record), because it may expire before the version that it supersedes. Until its expiry plus
+  the rewind, at most until its delegation ends, no lower version [resumes](../docs/protocol/records.md#the-current-record) after it, and no reader takes its expiry for an absence.
+- A hosted record is replaced as soon as the wall time returns, because readers refuse it as future-dated.

@@ -102,3 +102,98 @@ the entry. Saves would then count a floodfill that this reader has removed (R8).
 
 - If a third of the floodfills fail just before a removal, the others have prepared it and cannot learn its outcome. The member then does not serve until those return or are removed.
 - A returned member has not prepared its own removal. If a floodfill bridges a partition, that member alone can remove a side that serves, until two polls undo it.
+
+## Rules of removals in detail
+
+A removal or an activation that a poll did not show comes at least 60 s after it, and saves count in the previous table for
+another 60 s. So no save leaves a table's replicas within 120 s. Three rules keep that true:
+
+- A floodfill that finds over two thirds of its table silent is **cut off**: the others may remove it. In a table of over 100, so is one whose [census](../docs/protocol/membership.md#counts)
+  has not proved within 50 s that it reaches a third. No poll counts for it, and it revokes those since the silence began. A larger side keeps its tables current, under the rules for [splits](../docs/protocol/membership.md#splits).
+- Suspects are probed only now and then, so a floodfill that was unreachable may be removed sooner after its next silence. Its
+  polls do not extend the 120 s for the [probe gap](../docs/protocol/membership.md#removal) of a table of twice the size.
+- A publisher that has just started knows no previous table. A floodfill that has joined a key's group in the last 60 s, or whose groups have shrunk, therefore
+  refuses stores while the removed and silent members of the previous groups make a read quorum.
+
+A floodfill that finds a member silent or opted out gossips a removal time at least 60 s ahead, and the earliest one wins, unless its sender's time is over 10 s behind.
+Gossip alone removes no one (R14). At that time the member is **due** only for a floodfill that has itself seen 3 probes fail over 30 s, or 2 in a table of over 100, the last
+sent within 4.5 s. Failures count together only within the **probe gap**: 60 s, and in such a table 1 s more per 11 members. If the floodfills' median time jumps by over 10 s,
+or this floodfill resumes from a suspend, every removal delay starts again.
+
+One reply or `BUSY` clears a suspect. So do 2 of 5 other floodfills, and half of those that reply, if they reach it (`PROBE_INDIRECTLY`). A report is **corroborated** once none of
+them does. Only then does every floodfill probe the member, so one that is slow or lacks some links draws few probes (O4). `RemovalSchedule` has the timing of probes and counts.
+
+A member that replies *opted out* does not count as silent, so any number can be removed together. Every removal leaves enough of them for a table of 3. Such a member edits its roster until its removal.
+
+| Step | Rule |
+|---|---|
+| Prepare | A floodfill stores each entry that is due by its own probes, while it reaches over two thirds of the table. An opted-out one stores its own too. No message causes this. |
+| Confirm | It answers `CHECK_REMOVAL` with yes from the fsync for as long as the member stays due, and for members that its confirmed roster lacks. |
+| Remove | It removes the member once a [count](../docs/protocol/membership.md#counts) shows that over two thirds of the table confirm, opted-out members included. The count must have begun within the count timeout, and the member must have failed a probe within 45 s. |
+| Withdraw | It withdraws the entry if the member has not been due for 10 s and the count timeout of a table of twice the size, over two thirds of the remaining table are reachable, and more than half of that table list the member. For a reachable member, no removal may be held. |
+| Delete | It deletes a completed or withdrawn entry after 120 s in which over two thirds of the table were reachable, and no removal was held. |
+
+Until then the floodfill is also [cut off](../docs/protocol/membership.md#table-states) if over two thirds of the table without its prepared entries are silent.
+
+Silent members may have completed a removal that this floodfill has only prepared, or has withdrawn, and then count in a smaller table. The **reduced table** lacks
+the other members that have a prepared or withdrawn entry and are reachable. It keeps opted-out ones that were prepared only after a [loss](../docs/protocol/membership.md#splits).
+The silent members **may serve** in it if they are a third of it and at least 3, or 2 that are half of it. A single member fails its polls, and 2 of 5 or 6 make no read.
+
+| Rule | Further condition in the reduced table |
+|---|---|
+| A silent member is due | For 30 s, the silent members have been too few to serve. Otherwise the removal is **held**, which has the effects of a refusal. |
+| Removing a [lost third](../docs/protocol/membership.md#splits) | More than half are reachable, or the silent members are too few to serve. |
+| Counting confirmations | The same, with members that do not confirm as silent. Opted-out members stay in the table for this count. |
+| Renewing the [majority lease](../docs/protocol/membership.md#splits) | Half are reachable, or vouch. |
+
+A floodfill **vouches** for a member that it lists, unless it has prepared the removal or is cut off. In these cases a floodfill answers lookups and acknowledges stores only for 60 s from
+the start of a count in which a third of its table vouch for it, and a third of the table without its prepared entries. It works as a client meanwhile.
+
+| Case | Counts |
+|---|---|
+| It has restarted, or returns from a [long silence](../docs/protocol/directory.md#store) | After its first poll, and 4.5 s later. Acknowledgments wait for the second. |
+| It has opted out | Every 20 s. |
+| Some members have opted out, and over two thirds of the others, and at least 3, are silent | Every 20 s. |
+
+A removal that too few confirm is **refused**: other floodfills reach the member, or lie. It then takes as long as that of a [lost third](../docs/protocol/membership.md#splits).
+
+## Rules of splits in detail
+
+A floodfill that reaches both sides counts for both, so the one that wants to remove asks every reachable member about a sample of 32. A member has **lost** another that it has removed,
+or that has opted out, or that it has not reached for as long while a third of its table was silent. Its own downtime counts here. It says so only once it has [prepared](../docs/protocol/membership.md#agreement) the removal.
+
+Where the other replicas make no save without the lost ones, the successors' [gaps](../docs/protocol/directory.md) date from when those stopped acknowledging: 500 s before the removal by default.
+
+A candidate can be listed before the split is detected, so the other side may not know it. The **common table** is the table without the members
+that were established during the split. All rows apply to it too, and such a member refuses the stores of every key for which the
+silent members make a read in the common table. A refused removal of at least 4 members, or of half, starts a common table too, from 60 s earlier, but blocks no admission.
+
+Votes state the start of a split. If most voters were split by some time, a router's saves also count in the common table of that time, for 60 s after the poll. Voters that were established
+after it abstain, if it is within the longest retention and 2 of 5 or 3 of 15 others report it. Such a floodfill takes that time over.
+
+A floodfill is **degraded** while it would be split if opted-out members were silent, or while fewer than 3 members serve. It is then unhealthy, and so is a
+router whose latest poll had mostly degraded voters.
+
+## Limits of membership in detail
+
+- Identities that stay until they vote, and are then half of the electorate, stop the network by quitting. So can newcomers in a network with at most 8 older members.
+- After a fast growth the electorate may be only 16. The crash of 9 of them then stops any number of younger members, until they return or the operators declare a recovery. Opting out first avoids that.
+- If 5% of the floodfills lie in concert and 5% are silent, they falsify up to 5% of a router's roster until its next poll in
+  about 4 of a million polls (calculated). A new router trusts the majority of the seeds.
+- Departed seeds cannot be told from unreachable ones. While most seeds and the honest founders are silent, 3 hostile ones (2 among up to 5) choose a new router's table. That lasts until most seeds answer.
+- Founders that have lost their rosters, whose record stores do not show the growth, and that hear from no holder of a backup, cannot be told from a network that never grew. They serve new routers as one until a
+  holder reaches them, and for good if they admit a volunteer first.
+- Floodfills that are restored to a time before a removal vouch for the removed ones. If both together are a third of the old table, and return behind one partition, they serve in it.
+- So can members that miss one removal and are removed in the next, if the floodfills of both removals return behind one partition. That takes a table of over 100, or others of the second removal that had only prepared the first.
+- If floodfills fail between the preparation of a removal and 120 s after its withdrawal, and that member is back, they are removed by the thresholds of the reduced table: 4 of 13 like a lost third, and 2 of 5, 3 of 7 or 6 of 13 only by the operators. The same holds if the member has opted out.
+- Liars that are a third of the table together with the silent members delay a removal as their silence would.
+- Liars that are half of an indirect probe's replies delay a removal until that floodfill's polls make it: in 0.15% of the probes
+  if 5% of the floodfills lie, and in 7% if 20% do (calculated).
+- A member that over a third of the floodfills reach stays listed ([measurements](missing-links.md)).
+- The third rule of the [table states](../docs/protocol/membership.md#table-states) needs floodfills that remember the previous table. It fails if the publisher and most of a key's new
+  replicas all restart within 60 s of the removal, while a reader is cut off with the old ones.
+- Volunteers that joined a side with at most half of the floodfills are listed by that side alone after a long partition. A publisher that has such a
+  listing cannot save keys of which they would be 5 of the closest, until its polls undo it or the others adopt it.
+- Candidates that keep answering probes from 6,144 address prefixes can fill the candidate limit, which takes over 4 hours.
+- Anyone can fill the own address prefix. Its other routers then stay relays, and a floodfill that moves there is removed.
+- If all floodfills change their addresses at once, none can announce it to another.

@@ -108,3 +108,39 @@ If a poll has too few votes, and a voter's delta has another address for a silen
 A router is **isolated** while most peers of its latest poll of 15 were silent. It then admits and removes no one, and queries a
 silent or cut-off peer twice a second, so that it polls as soon as one recovers, and again 4.5 to 10 s later, when any removal for that silence has happened. `BUSY` is a reply, and silence proves nothing to a router
 that was itself paused or overloaded.
+
+## Effects of events on tables
+
+| Event | Effect on tables |
+|---|---|
+| Listed as a founder | Established from the start. A founder keeps its age after any absence. |
+| Opts in | Established after the probation, or 75 s if that is longer. At most 32 are established [per 10 s](../docs/protocol/membership.md#joining), returns included. |
+| Changes its address | The entry is replaced, and the age stays. |
+| Falls silent or opts out | Removed after about 60 to 75 s in a table of up to 100, and 80 to 125 s in a [larger one](../docs/protocol/membership.md#counts); later if more than a tenth fall silent together. |
+| Falls silent with a third of the [electorate](../docs/protocol/membership.md#electorate) or more | [Removed by a majority](../docs/protocol/membership.md#splits) after the service retention and 3 minutes. Half or more are removed only by [the operators](../docs/operations.md#recover-from-losing-half-of-the-floodfills). |
+| Answers probes, but does not serve | [Evicted](../docs/protocol/membership.md#eviction) after about 3 minutes, or 15 if it says `BUSY`. It loses its age. |
+| Returns within 2 days of its removal | Established 75 to 85 s later, with its age, even if it has kept only its key. |
+
+## Which votes count
+
+A router polls 5 random floodfills every 20 to 25 s, and adopts each change that most voters have. After a failure, and about a large change or one to its own entry,
+it asks 15 of the [electorate](../docs/protocol/membership.md#electorate). A poll needs votes from most of its sample or, of 15, three fresh ones. A new router needs most of the seeds, or else
+3 fresh votes (2 among up to 5). `RosterRefresher` decides when to poll and whom, and `RosterPoll` which votes count ([details](membership-upkeep.md#rules-and-values-of-polls)).
+
+- Votes that say *cut off* do not count, and stale votes yield to fresh ones.
+- A floodfill with an erased disk starts from the founders' roster, so stale votes for that roster do not count once the router's own has changed. Such a floodfill
+  votes *erased* until its first poll succeeds, and abstains if enough other voters have a roster.
+- A floodfill edits its own roster, so it usually adopts only the changes of two polls in a row. It admits and removes members only within 120 s of a successful poll.
+- Removed floodfills that return together can be most of a sample. So a poll that fresh votes do not decide confirms a floodfill's own entry only if a third of the table
+  list it (`CHECK_LISTING`). If such a poll lacks the router, it votes *stale*.
+
+A router is **isolated** while most peers of its latest poll of 15 were silent, and then admits and removes no one. `BUSY` is a reply, and silence proves nothing to a router
+that was itself paused or overloaded.
+
+If most peers have other settings, the router refuses all operations, names the settings, and asks to be removed.
+
+## Keys of the stored state
+
+Keys of the `MEMBERSHIP` table are a letter and a position: `r` holds the roster, `o` an opted-out byte and the router's own entry, from its first table on,
+`c` a candidate's announcement, `f` a removed entry with its removal time, `x` an evicted position with its opt-in and eviction times, `p` an entry whose removal is prepared, with a flag (1) for a loss, `u` the same once it is withdrawn, `b` a founder's backup, and `i` the content ID and time of the latest own backup. `m` holds the time of the majority lease,
+`e` the electorate's cutoffs, `s` the start of a split, `l` since when a third of the table has been silent, `k` the time of a first table that most seeds have yet to confirm, `d` the time of a recovery with only founders, and `w` the time up to which the router's own backups are obsolete.

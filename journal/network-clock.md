@@ -92,3 +92,37 @@ A peer counts in these offsets only if its system clock is verified, or within h
 
 - A run of under 30 s adds nothing to the age of a floodfill's records. `max_record_count` still bounds its store.
 - Services that lapse during a suspend are republished together, as they are [after a restart](../docs/services.md#restarts).
+
+## Rules of verification
+
+While its clock is unverified, a router answers no lookup, and its own calls wait for up to 10 s. A success stands if the clock has changed by at most the skew during
+the call. Otherwise a lookup is repeated, and a publish is `UNAVAILABLE` if its record is expired or future-dated by the new time.
+
+A sample of floodfills **confirms** a time in either of two cases. The shares are of those that were asked, and one whose reply was not awaited disagrees.
+
+- A majority agree with it, and two thirds of those that are not silent.
+- More agree than disagree, and over a third have verified system clocks within the skew of it. So a router can start or resume while most floodfills are down.
+
+A clock is unverified from the start until a poll or a probe confirms it. A restarted floodfill needs a sample of 32, or of all others, or of 15 if over a third are verified.
+The clock becomes unverified again when the system clock moves by 2 s or more against the monotonic clock. Time that both the system clock and the peers have gained is then
+added to the monotonic time, so a suspend acts as a pause. A poll that disputes the time only starts a probe, because liars are the majority of a small sample now and then (`ClockVerifier`).
+
+A probe asks up to 32 floodfills, and selects the first of these times:
+
+1. The system clock, if they confirm it. For an unverified router it suffices that they would without their [jumps](../docs/protocol/time.md#recent-steps).
+2. The wall time, if they confirm it.
+3. Their median, or the system clock if it agrees with that. Such a majority must be within the skew of the median, or they must confirm it within the skew of the system clock.
+   A router that has had a verified time also needs a cause on its own side: its system clock has just stepped by the difference, as in a suspend, or most of
+   them have run without a step for as long as the difference, as with drift or a frozen virtual machine.
+4. After a step within the skew, the system clock, on any reply. The wall time stays instead if most replies disagree, or if backward steps would add up beyond the skew.
+
+## Rules of retention
+
+No clock can delete anything. A replica or a client keeps a version for one [retention](../docs/protocol/records.md) of running time after it received it. A suspend prolongs that,
+and neither a step nor a vote shortens it. The running time adds up across restarts, and only a version's first restart on a replica begins its retention anew.
+
+A catch-up copies every record that its peers hold, because all their clocks may be ahead. A copy that is obsolete by the wall time
+keeps only the rest of the peer's retention, also across restarts, and is not written if none is left. So records cannot circulate without end. A replica that refuses a record as future-dated
+stays not ready for that key.
+
+A client also remembers the newest delegation that it has seen of each service, without a time limit (R2). A router keeps 200,000 such entries, and then evicts the least recently used.

@@ -81,3 +81,52 @@ A new router needed most of its seeds, so 3 live ones beside 3 departed ones wer
 The cost: three hostile seeds decide while all honest ones are silent, which [bug 740](bugs/740-minority-of-seeds.md) limits. `BUSY` counts as a reply, so overload does not give them that majority.
 
 A web server is trusted less than a member who hands over a file. The fingerprint pins the network and its first keys, and only signed seeds count.
+
+## Rules of spreading and settling
+
+A router's **chain** is every key change and the latest document. It stores the chain in `state.db`, and replaces it only by one of a higher rank, so a key change outranks whatever the
+replaced keys sign. It downloads from a voter with a higher rank, and uploads if most voters have a lower one.
+
+Two different key changes by the same keys have no order, or retired keys could win at any later time. A router takes the other one only from the majority of 3 polls in a row.
+
+| Content | Effect |
+|---|---|
+| Seeds | They precede those of the network file, also for a router that has no table yet. |
+| Denylist | Its routers count as opted out, and are not admitted, unless they are already listed, in the last minute of their probation. If it matches over 5% of a table, it removes no member. A range is at most an IPv4 /16 or an IPv6 /32. |
+| Protocol version | It is [active and required](../docs/protocol/versions.md#activation). |
+| Recovery | A floodfill or candidate applies it at its next start, and any other router at once. |
+
+A change is **due** from its **notice** before its time: the longest retention and 40 s, at least 120 s, and 3 clock skews. That is 72 minutes by default. Two rules keep routers with different changes apart (R19):
+
+- A vote counts only if the voter has the same changes, or the same due ones, and none counts if most differ. So the table of a router that lacks a due change expires in time.
+- A change has **settled** once most voters of a router's polls have had it, and no split has shown, for 30 s and 0.5 s per floodfill, at most 5 minutes. If it is due before that, the router refuses all calls
+  and answers until one notice after it has settled. A router narrows this interval to that of most voters, so one that was away is not delayed.
+
+A submission is refused unless the network is not split, over two thirds of 32 random floodfills answer and have the operator keys, and twice the settling time and a minute remain until the change is due.
+
+## Changed settings in detail
+
+A [document](../docs/protocol/document.md) changes most settings without any of this. All routers may also restart with other [network settings](../docs/configuration.md#networktoml) while records are live. A floodfill stores its settings in
+`state.db` once a poll has confirmed them, and compares them at each start. If none are stored, it judges by the lifetimes and routing keys of its records.
+It remembers a change for the longest former or current retention of [running time](../docs/protocol/time.md).
+
+A floodfill loads each record under the routing keys that it has by the current settings. It rewrites no row, so a start with a mistyped
+file loses nothing. It then copies its own range from every floodfill of its tables, 32 at a time: it sends `MIGRATION` until it has the last page of
+that floodfill's [retirements](../docs/protocol/directory.md#retirements), and then runs a catch-up session of [reconciliation](../docs/protocol/directory.md#reconciliation).
+
+The migration ends when, for the groups of every possible key, the copied floodfills with complete disks make a [read](../docs/protocol/directory.md#quorums), or all members are
+copied. Otherwise it ends when the change is forgotten. Until then the floodfill is unhealthy, answers no lookup, acknowledges no service's record,
+and does not count for another's catch-up. So the network is unavailable while floodfills that make a save of some key are missing.
+
+### Lifetimes
+
+A floodfill takes no record from a publisher whose lifetime exceeds the current one. It keeps, serves and copies those of a former, longer lifetime. Until these have expired, it keeps and places every record by that lifetime, and a host also stores its record in each epoch that its predecessor reaches.
+
+A reader returns such a record until the current lifetime has passed since its publish time. From then until its expiry, lookups are `UNAVAILABLE`, because
+a version that has superseded it may have been forgotten (R2). Its host can replace it at any time, and does so when it starts.
+
+### Limits
+
+- A floodfill that has lost its disk since the change, has caught up and has restarted again states that its disk is complete.
+- A floodfill with a new disk keeps the records of a former, longer lifetime only for the current retention.
+- A gap ends after the current retention, also if a record of a longer former lifetime is live and all its holders are unreachable.

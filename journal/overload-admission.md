@@ -97,3 +97,32 @@ When admission control was finished, the surge failed 649 lookups. On `cc58fd5` 
 7.6 million retransmitted queries. Three changes in between are suspects: service tunnels that last 6 s, operations that keep
 retrying refusing relays, and replicas that shed a hot key. We tried to isolate them on a quarter of the network without the flash
 crowd, but that scenario failed no operation with or without any of them. [Surviving a surge](surge.md) has the causes.
+
+## Policy of admission
+
+A floodfill cannot refuse every query of a large overload and still answer any, so it omits some refusals. A fan-out that misses its quorum therefore also reports
+as refused each silent target whose last `retry_after` has not passed. No quorum depends on why an answer is missing (R6).
+
+### Processor
+
+Each router measures how late its timers run (O2). The **standing delay** is the recent minimum of that, so a garbage collection or a pause does not count. As it grows,
+`AdmissionController` takes three steps:
+
+1. The router has no **slack**, and stops optional work.
+2. Its **pressure** rises, which shrinks its [window](../docs/protocol/overload.md#origins) and postpones its builds and repairs.
+3. It refuses a growing fraction of requests, the least urgent priority first, and as a last relay earlier than as a floodfill.
+
+`QUERY` and `BUILD_REQUEST` may need a key agreement, so an excess of them waits in bounded queues by source (`HandshakeQueue`).
+
+### Bandwidth
+
+In any t seconds a router sends at most (t + 1) times its limit, IP and UDP headers included, and drops what would exceed that. Admission keeps it from getting there.
+If its uplink is slower than the configured limit, it uses the measured rate (`UplinkRateEstimator`).
+
+Each kind of work has a reserved **share** of the bandwidth, and may borrow what others leave unused (`TrafficClass`). A congested share refuses its heaviest keys and sources
+first, where a source is an IPv4 address or an IPv6 /48 (`FairAdmission`). Among equal users it prefers a low **rank**, which is random per request and the same at all its targets,
+so the replicas admit the same lookups and their answers add up to quorums.
+
+Stores are anonymous and their keys can be chosen, so only cost separates an attacker's from a victim's (`StorePricing`). A publisher solves for slightly more than the lowest
+price at which its quorums are possible. A first publish, or one that prevents a lapse, accepts any price. An earlier update offers less, or a surge of honest updates would raise
+the price without admitting one store more (`WorkBudget`).

@@ -107,3 +107,11 @@ The cost is that a roster of 2,500 shows an upgrade or a downgrade up to 83 minu
 `RollingUpgradeIT` failed intermittently: a router of the later release threw on its event loop and never became healthy. It happened only if that router needed a roster delta after its restart.
 That query has 1,019 bytes, the limit of 1,024 included the fields, and the test's field takes 6. So no later release could have added a field to every query. The limit now excludes the fields, and any query
 has room for 64 bytes of them. A smaller sketch would have fixed only this query, and would decode fewer changes. `LaterReleaseTest.largestQueryHasRoomForFields` fails without the change.
+
+## Announcing and inferring versions
+
+A floodfill announces changed fields like a new address, which keeps its age and changes no table. In a roster of over 100 it first waits a random time of up to 2 s
+per entry, so that a joint upgrade or downgrade changes few entries between two polls.
+
+While its polls fail, a router also takes a version as required if most of the asked peers required it in 4 of the latest 8 polls. Silent peers count against that, and one seed
+does not decide. If a quarter of a large table lie and all others are silent, that misleads it in 6 of a million polls (calculated), until a poll succeeds.

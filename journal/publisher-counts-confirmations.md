@@ -49,3 +49,25 @@ rests on fewer than 3.
 - **Queries carry 128 bits of the routing key, not the key.** That saves 16 bytes in each of about 10 queries per cell, and
   a floodfill learns nothing that outlasts the epoch about keys that it does not hold.
 - **Deletion uses the monotonic clock.** With the wall clock, one forward step would delete confirmed records (R9).
+
+## Rules of a store
+
+If a last relay sends the record to every replica [itself](../docs/protocol/exchange.md#the-fan-out), it flags its queries, which then count as delivery 2. A flood is a single fan-out, and
+[reconciliation](../docs/protocol/directory.md#reconciliation) repairs what it misses. A `FLOOD` whose [sender](../docs/protocol/exchange.md#senders) is no floodfill gets `NOT_READY`.
+
+A publish needs its [quorum](../docs/protocol/directory.md#quorums) in each of those tables. A confirmation counts for 3 s from the start of its attempt, or for
+10 s in a quorum in which none says *after catch-up*. A replica
+refuses `STORE` with `NOT_READY` whenever readers may stop asking it before publishers do:
+
+| The replica | Refuses until |
+|---|---|
+| Has a table older than 30 s | Its next poll |
+| Has restarted, or had neither a successful poll nor 6 answered heartbeats in a row for 50 s | A wide poll and a [count](../docs/protocol/membership.md#agreement) 4.5 s after the first poll, when any removal for that silence is prepared |
+| Finds its entry missing from a fifth of the votes in those polls | 75 s later, when the floodfills agree again |
+| Has opted out or been removed | It is listed again, and 30 s after it learned of the removal; 75 s if its first poll after the silence still listed it |
+
+A listed floodfill that has not opted out is unhealthy while it refuses for these reasons.
+
+Only `STORED` counts as a confirmation. A publisher that is shown a newer record or claim of its own key signs its body again above that
+version, unless a later call has signed. The save of a later version of the same signing key ends that router's earlier calls, with
+the later record as their result.

@@ -56,3 +56,16 @@ instead of being fixed. With 6 million fingerprints, more than the limit lets in
 
 We wanted to drop the reply's random nonce, since a query is answered once. The second case above would then encrypt two replies
 under one Poly1305 key. The nonce shrank from 8 to 4 bytes instead.
+
+## Conditions for accepting a query
+
+A query that travels through a tunnel **expires**, so that its last relay cannot use it later to watch the record (R13).
+Its seconds are the median of the floodfills' clocks, less a random 0 to 2 s per tunnel. They do not depend on the origin's
+own clock, unless that differs by more than `max_clock_skew`. A target drops such a query unless all of these hold:
+
+- Its time is at most twice `max_clock_skew` ahead of the target's estimate of that median, and at most `max_clock_skew` plus 8 s behind.
+  For that long after a forward step of most floodfills, or while the target refuses one, the second bound grows by the step, up to one more skew.
+- Its time is later than the target's start, if its identity has run before: an earlier process may have answered it. The origin's estimate may be behind, so the start counts as
+  earlier by as much as the slowest eighth of the target's latest 32 peers are behind its median, up to `max_clock_skew`.
+- The target has not decrypted it before. Bloom filters remember that. They hold 25,000 queries a second, in 24 MiB with the
+  default skew. A target answers any excess with BUSY, heaviest sources first, so the filters are never overfilled.

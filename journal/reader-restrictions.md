@@ -87,3 +87,10 @@ That was wrong: see [withdrawal.md](withdrawal.md), which also revises the limit
 `SecretDisclosureTest` reads the classes of all modules. Besides `AuthorizedAddress`, the generated `toString` of `RegisteredService` printed the
 address, and that of `ApiRequest` the path with a client's key. The argument parser and the file system quoted a key that was given in the wrong
 place, so commands now redact their errors. `ServiceAddress.toString()` stays, because released programs get the address from it.
+
+## The earlier envelope
+
+An envelope that starts with `ff` is read but never written. Its `m` omits the record key, and its slots start with `m[0..8]`. Its
+readers are unknown, so hosts take it for a restriction that admits no client. Only a stored registration whose router signed that very
+record continues with its list; any other host needs that host's next record, or `--widen-readers` once. A delegated key file from before the host tag key has a tag key of its own, so a change
+between it and another key needs `--widen-readers` once.

@@ -56,3 +56,14 @@ A pooled relay's newer record replaces its older one without a ping, if the cont
 
 An [application's sample](../docs/overlay.md#router-samples) uses the same query through tunnels of its own. It draws 16 sources once,
 asks 4 per request for 8 records each, and ends when three quarters have served, or at its timeout with more than half.
+
+## Rules of relay samples
+
+A relay is a router whose record has an endpoint. Each floodfill serves samples from a **pool** of stored relay records of at most 1,088 bytes, one per address prefix (`RelayPool`).
+Records cost nothing to create, so one enters only if its contact answers a ping with the record's router key. A floodfill refuses samples while its pool is stale or was built from less than
+half of its records, so that the first routers of a network do not become everyone's first hops.
+
+A router takes a few records from each of many random floodfills, so that no one source chooses its relays (`RelaySampler`). It verifies every record, takes no more than it asked for,
+and needs half of the sources. An [application's sample](../docs/overlay.md#router-samples) uses the same query through tunnels of its own.
+
+For 60 s after a restart with an empty record store, a floodfill's votes say *records lost*. A router publishes its own record again when all votes of a poll say so, which restores the pools.

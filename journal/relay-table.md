@@ -11,3 +11,9 @@
 
 A relay sees only its previous hop. A flood through an honest relay therefore uses that relay's share: its older tunnels stay, but
 its new ones are refused.
+
+## Limits of the table
+
+A relay keeps a tunnel for 10 s until the previous hop is validated, 90 s without a forward cell, and 15 minutes in all. Of its
+8,192 entries, 2,048 hold recent tunnels, so spoofed builds displace only unvalidated ones (R14). When the rest is full, the
+source with the most tunnels loses its newest. A source is the previous hop's address prefix, or its endpoint without the prefix rule.

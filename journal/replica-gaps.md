@@ -144,3 +144,41 @@ Replicas that restart together count each other once they have [copied](../docs/
 of each group, and from one that is ready unless the network has restarted. So they miss a save only if rollbacks have left it on fewer than a third.
 `ReplicationModelTest` searches a small model of all this exhaustively, with delegations, rollbacks and shared clock steps,
 and finds a stale read without any one of its rules.
+
+## Rules of reconciliation and catch-up
+
+Only a catch-up lists records that are no longer retained. It starts over too if the previous session was none, as does a session for a larger range. Both state the
+previous session's range and cursor, and the peer leaves out those entries unless their retention ends within `max_clock_skew`. After a change of the requester's clock, a session starts over without that. An expired version of a service is replaced by a record that has [resumed](../docs/protocol/records.md#the-current-record) after it, and never replaces one (R2).
+The requester ignores the records of another network, and skips future-dated ones. Near its [limits](../docs/protocol/overload.md#store-limits) it takes a new key or a larger record only once
+several peers have listed it, so that one peer cannot fill its store. A session fails if the log ID changes between a listing and its fetch. A peer replies `BUSY` to too frequent scans.
+
+A **gap** is a set of keys with the same groups, for which a floodfill may lack a saved version. The floodfill is not ready there.
+Gaps are stored with the records, except those of a restart, which the next start opens again. Stores, floods and reconciliation are served throughout.
+
+| A gap opens when | For | Sessions count from |
+|---|---|---|
+| The floodfill restarts, because any disk may have been restored from a backup | The whole range | 3 s after the start, when a lost confirmation counts only with those of replicas that this catch-up has not read |
+| The disk is empty or damaged, or is [proven](../docs/protocol/directory.md#disk-verification) to be old | The whole range. An empty disk joins its groups in the scheduled tables anew. | The same, or 3 s after a proof that arrives after the catch-up, when the other replicas have had theirs |
+| The floodfill joins a group in place of a removed one | That group | At once |
+| It joins a group otherwise, now or in a scheduled table | That group | 33 s later, when every publisher counts the new table; at once if the remaining members make no save in the old table, or the new ones were activated 60 s ago |
+| The table shrinks below 8 floodfills | The whole range | At once |
+
+| A gap closes when | Because |
+|---|---|
+| The peers that were reconciled, and were ready by their coverage, are a read quorum of the groups before the gap or since. It waits up to 2 s for the other current members. | The read meets every save. |
+| All but fewer than a third of each of those groups were reconciled and **kept**: ready, or lacking only the catch-up after a restart. The floodfill counts itself. One of them must be ready, unless the network has restarted; then the closest group suffices. | A save survives on a third of a group unless nearly all its holders were rolled back, and promise 1 forbids waiting for fewer. |
+| All those members were reconciled, know their groups, and so were all former replicas that they await. Those that have been ready for these keys and have kept their disks must make a read, or a majority of the awaited ones, or include one that has not restarted since. | No other disk can hold a saved version. A replica that was down may have missed a save on the lost disks. |
+| After a [recovery](../docs/operations.md#recover-from-losing-half-of-the-floodfills), all its survivors and all current members were reconciled, and the members know their groups. This applies to the gaps of one restart, with a kept disk and within the longest retention of the recovery's time. `state.db` records its end. | The operators have given up all other disks. |
+| The floodfill has run for the longest retention since the gap opened, which it stores every 30 s; for one key, for the retention of its record type. A replica that holds no record under the key answers for services only. | What it lacks has expired. |
+| For a service's key: the floodfill holds a record of a **fresh** term, and has reconciled ready peers with 5 of the 16 seats, 2 of them senior, at least twice `max_clock_skew` after the gap opened. | Those peers meet every [wide save](../docs/protocol/directory.md#a-hosts-publish), so it refuses retired keys and shows the readers. A fresh term exceeds the lost ones. |
+| For a router's key: the router has since stored a version that a clock gives more than the maximum clock skew after the gap. | That supersedes what the key signed before. It does not apply, and such a version is not acknowledged in a gap, for one retention after a [shared step](../docs/protocol/time.md#recent-steps) that is no advance beyond the skew. |
+
+The network has restarted if over two thirds of the floodfill and its peers started at most 5 s before it, or after it.
+
+If a restart's gap closes without a read of ready replicas, answers are **provisional** for the keys of each replica that was missing then: until it is reconciled
+or replaced, or the longest retention has passed. So they are after any gap whose read needs peers that are provisional for a missing replica. Attestations have no such flag.
+
+A term is fresh if its number exceeds the gap's opening by twice `max_clock_skew`. From the time that sessions count, or from the start, a replica in a gap stores a service's record or claim, but answers `NOT_READY`.
+It acknowledges fresh terms once it has those 5 seats or the record's retention has passed, and all terms after the fence retention. Before the retention, the term number must not exceed the header's date, and no shared step may have occurred, as for a router.
+
+A key that a session skipped stays in its gap. `CatchUp` repeats sessions with a backoff, and the floodfill is not healthy while a gap is in its current range.

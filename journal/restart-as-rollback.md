@@ -82,3 +82,31 @@ A peer that was restored to before a floodfill's admission does not ask it for i
 | The reply to a probe shows that a peer has started since it was last sent its token | That peer | Empty |
 | A peer whose token it remembers begins to reply `NOT_READY` | Every peer that does not refuse, and was sent no token in the last second | Empty |
 | It finds itself removed | Every peer; silent ones again after 5 s, doubling for 11 minutes | Its last; then empty |
+
+## Rules of disk verification
+
+A floodfill's **observers** are its 16 farthest peers. The reply to `WRITE_COUNT` is the token that the observer remembered of the sender before, or zeros. It follows
+the fsync of the new one.
+
+Before it acknowledges a publisher's store, a floodfill sends `WRITE_COUNT` to 2 observers and waits for the first reply. After 150 ms without one, it sends the token to 2 more
+and acknowledges, because a save may depend only on its replicas (`CounterAnnouncer`). At a restart it asks all observers with a token of zeros, and tells no peer that its
+disk was kept until all have replied or 1 s has passed. It raises no counter before its first gap closes, so the routers' records that it acknowledges until then are not announced.
+
+A disk with no record and no counter is lost, unless this is a founder's first start: whatever creates a router key also writes a
+[marker](../docs/configuration.md#the-data-directory), which lasts until the router first has a table. So a new network starts with a minority of its founders
+absent, and floodfills that were erased together are not taken for one.
+
+At that first start a founder answers once it has heard a majority of its peers. An authentic token later than the disk's counter
+proves a lost disk, whenever it arrives and whoever sends it. So that no proof is overwritten, a `RECONCILE` has zeros for the sender's token until it has had the peer's tokens since its start.
+
+A peer that was restored to before a floodfill's admission does not ask it for its token. So the floodfill sends a `RECONCILE` to restarted peers unasked (`ProofSender`), and such a
+peer checks the token in it before it replies `NOT_READY`.
+
+A proven floodfill may have been the source of a peer that was proven earlier. So the tokens come with a `u8` **loss count**, which a proof raises. A peer that sees it change discards that floodfill's
+earlier coverage. If it has caught up after losing its disk within the longest retention, and its other ready sources were no read, it opens those gaps again and raises its own count.
+That does not apply if the loss comes with a shorter time since the restart than the catch-up saw, because it then concerns a later process (`LossSources`).
+
+A restored backup goes unproven if no reachable peer remembers a later counter, and `state.db` has none either. That takes the restore, the absence or
+the loss of the observers that were told. All other peers learn the counter within 40 s. The rollback then gives a stale answer only if the replicas that still hold the version are all unreachable
+during the catch-up, and either the network has restarted and they are fewer than a third of the closest group, or they are fewer
+than a third of each group and a ready replica lacks the version.

@@ -27,3 +27,10 @@ through the floodfill failed before the first completed, after 8.1 s. That remai
 | One reachability table that polls fill, in place of survey, fallback, monitor and refresher | Every failure had the right verdict on the floodfills. Polls come every 20 s, and the [survey](floodfill-survey.md) already failed at 10 s. Not measured. |
 
 **Cost.** One more relay sees the origin, and the floodfill can steer the choice by dropping builds. It already sees the origin itself.
+
+## Exposure with more first hops
+
+With `first_hop_count = n` and a share p of hostile relays, some first hop is hostile with a probability of 1 − (1 − p)ⁿ. For p = 5% that is 10% with the
+default of 2, and 56% with 16. Such a hop sees about one nth of the requests, so the expected share of traced requests stays p². But most gateways then have some traced,
+and one traced request can reveal an identity or a hosted service, whose tunnels use the same hops. Each client identity also has n tunnels instead of 5,
+and an observer of the router can count its hops. From 7 on, the floodfills that it asks for relays see a larger request. Host no sensitive service on such a router.

@@ -62,3 +62,16 @@ clock too. The price is that a reader whose system clock is behind gets `UNAVAIL
 If the reader's own clock, most floodfills and a read quorum step together, the reader reports by that time. Not built: withholding every
 `NOT_FOUND` for a retention after a jump, which would refuse missing keys after every suspend of a whole network.
 [A majority's clock step](majority-clock-steps.md) has the narrower rules that followed.
+
+## Limits of clock verification
+
+- A time that a router's system clock and most floodfills share is the network's time for that router. A record that has expired by it is
+  `NOT_FOUND` until the clocks are right, unless the router knows of a recent step beyond the skew. A record that is signed by it is real: if that time was behind by a step of which its publisher does not know, the record may have expired
+  when it supersedes a live one, and if it was ahead, lookups are `UNAVAILABLE` until the next publish.
+- A step that happens while most floodfills are stopped looks like downtime, unless it leads behind their stored times. A router that starts on such a time may read an epoch that lacks the key, or save in one
+  that later readers do not use. So may any router once the error has lasted for a retention.
+- Among more floodfills than are asked, a sample can mistake nearly half of them for a majority if the others are silent.
+- A router that starts on a wrong clock while two thirds of the floodfills have another wrong time, or whose floodfills stay wrong for as long as their error, follows
+  them until its first poll after their correction, up to 25 s later. Its lookups are `UNAVAILABLE` meanwhile.
+- If both of a machine's clocks stop, as in a frozen virtual machine, the router notices at its next poll. If most floodfills have restarted since, it
+  is `UNAVAILABLE` until its system clock is corrected, or they have run for as long as it was stopped.

@@ -93,3 +93,9 @@ others work, so a sudden delay need not cost a build.
 
 If a build takes over 2.8 s on such a path, it may not fit into one call with a lookup and a store. A service's pool then keeps two tunnels
 between publishes, for about a minute each. Its first publish on such a path can still time out, and says so.
+
+## Bounds of the path delay
+
+The **path delay** is the shortest round trip of a router's latest direct queries, if that exceeds 500 ms (`PathDelay`). Timeouts add it, and lookups do not affect it (R12).
+Lookups and publishes work up to a delay of about 8.5 s. Beyond that, health reports the latency, and over 30 s the router cannot tell it from an outage.
+The other floodfills remove one whose round trips exceed 2 s, because lookups cannot wait for it. It still works as a client.

@@ -46,3 +46,15 @@ With the stated steps, the 625 seeds of the pattern from 40,000 to 59,999 have n
 |---|---|
 | 14540 | A lookup has an unconfirmed read and is waiting for further tunnels when its clock steps within the skew. It is repeated with 2 s left. A read could stand if the step is within the skew and leaves the key's epoch unchanged; that is not built. |
 | 106316 | A record is signed during a shared step of +25 s, and 5 s later the clocks step by -50 s. It is then 70 s ahead, and readers refuse it. The checker tolerates each step by itself, and excuses nothing. |
+
+## Rules of stated jumps
+
+A router stores the sum of its system clock's steps, and the time of the latest. For one retention it states this **jump** in `POLL` and
+`PROBE` replies, also after a restart. A suspend of its machine alone is no jump, and neither is a step from a time that the floodfills never confirmed.
+A jump that they have refuted is not stored. One that they have not confirmed is loaded only for a time equal to its size.
+
+A floodfill also stores its verified time whenever a poll finds it over half of the skew old. If it starts more than the skew behind that time, or behind the publish time of a stored record,
+it states the difference as its jump from its first reply on. That lacks the downtime, so until its verification no peer derives a former time from it.
+
+A router that starts or resumes takes the floodfills' median jump as its own, if half of the replies came to its time by one. Otherwise a starting router uses
+its stored jump, if that was confirmed. The rules below then apply as if it had seen the step.

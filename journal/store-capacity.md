@@ -67,3 +67,15 @@ have listed it (f + 1 in a small network), and above 90% only in a catch-up or o
 
 A request is repeated every 1.5 s while its earlier attempt waits for 3 s. The session fails after 2 attempts, or 6 once the peer has
 replied in it, and if the log ID changes between a listing and its fetch. Sessions also run while the table is unconfirmed.
+
+## Limits of the record store
+
+A record or a claim counts as its size plus 600 bytes, and more for a term or a delegation (`StoreLimits`). Together they never exceed 70% of the heap above 16 MiB, which is 168 MiB by default.
+
+| State | From | Refused with `BUSY` |
+|---|---|---|
+| Full | 96.5% of those bytes, one key per 2 KiB of that, or `max_record_count` keys | New keys. A held record's claim and its next epoch are none. |
+| At the limit | All of those bytes | Everything but a version that is no larger than the one it replaces |
+
+A floodfill that starts with more rows than fit leaves the rest on its disk for their retention, and catches up as if it had lost them.
+It takes one retirement per 17,000 of those bytes, up to 10,000. At a start, the newest that exceed about 30% of those bytes stay on its disk, unused.

@@ -111,3 +111,11 @@ In the [simulator](../docs/simulator.md), with stand-in cryptography, one run ea
 | `hot-key-step.toml` | One step from 20 to 13,000 a second on floodfills with 128 KB/s. The p99 is 2.8 s at first, and 2.0 s from the third second. |
 | `hot-key-capacity.toml`, in release 0.1.0 | One key rises to 20,000 a second within 10 s: p50 1.2 s, p99 1.8 s. That is 31 times what its replicas answer without proxies. |
 | `hot-key.toml`, in release 0.1.0 | A crowd of 2,000 a second has a p99 of 1.3 to 1.4 s, also through a rotation or the crash of 2 replicas. With a fifth of the floodfills lying or stalling it is 1.6 s, and 5.5 s on a seed whose target has several lying replicas. |
+
+## Rules of a crowd's notice
+
+A replica or a proxy that sees a burst of first attempts for one key signs a notice of level 8 (`CrowdDetector`). Any floodfill may sign one, so a floodfill accepts only
+one in 20 s, with a burst of 3. It lists the key for 30 s, passes on a notice of its own, and **pushes** the entry to its recent pollers. A witness later replaces the level
+by the measured one.
+
+The journal has the [simulated crowds](sudden-crowds.md#crowds-in-the-simulator). A sudden crowd of 18,000 lookups a second misses the p99 of 1.5 s there.

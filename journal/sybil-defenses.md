@@ -209,3 +209,78 @@ Candidates that do answer compete for 32 admissions per 10 s [by prefix](../docs
 | Floodfills have, or claim, a wrong time | No clock deletes a record, and only a majority [sets the time](../docs/protocol/time.md#verification). | A majority can make calls fail, and see the [known violations](../docs/guarantees.md#wrong-answers). |
 | An operator's update, other router or standby has no list of clients, or an old one | It is rejected, and a standby is unhealthy and does not publish (R16). | A router that never hosted the service knows no restriction after a lapse if floodfills have evicted or lost its last record, which they keep as a [retirement](../docs/threat-model.md#stolen-keys). See [the other limits](../docs/services.md#what-a-host-cannot-know). |
 | A service's owner copies another service's client slots into its record, to see which of its clients open them | Slots are bound to their service's key. | An envelope of the earlier, unbound format still opens wherever it is copied. Clients that use one key per service are not affected. |
+
+## What each party learns in detail
+
+| Party | Learns | Does not learn |
+|---|---|---|
+| First hop | The origin's address and the middle relay. Times and size classes of cells, hence lookups against stores, found against missing, and that the origin hosts services and when they republish or check their records. | Keys, replicas, records, the last relay. |
+| Middle relay | Its two neighbors; times and size classes. | The origin, keys, replicas. |
+| Last relay | The replicas of each request, which narrow the routing key down to a few hundred parts of the key space. With a service's address it can guess that a request is for that service. That all requests of a tunnel are one identity's. Whether the record exists, and its size: once per replica, and only until the queries [expire](../docs/protocol/exchange.md#replay). | The origin, the routing key, versions, records. |
+| Replica | The routing key and time of each lookup, hence popularity, and the last relay. By its ephemeral key, which requests came through one tunnel in its 8 to 12 minutes, also across colluding replicas. The last relay alone would mix them with about two other tunnels'. [Which tunnels are one identity's](../docs/threat-model.md#linking-tunnels). A record's public key, rank, times and size, so all its future routing keys. A delegation's key and dates. The last record of a delegated or withdrawn service, without a time limit. Router records in full. | The origin of a lookup or of a service's store. A service's address, entry points and clients, which are encrypted. |
+| [Proxy](../docs/protocol/attestation.md) | What a replica learns from lookups, the record, and the version that the same tunnel last fetched. | The same. |
+| Any floodfill or seed | The addresses of routers that poll or [ping](../docs/protocol/tunnels.md#survey-of-floodfills) it, at times that no identity influences, and the 3 relays that it adds to their samples. | What they look up or host. |
+| Source of an application's [sample](../docs/overlay.md#router-samples) | The 8 records that it sent, and the last relay. | The origin, the filter, the routers chosen, or any identity, since each sample has its own tunnels. |
+| Holder of a service's address | Its publish times. Its entry points, unless it [admits only some clients](../docs/services.md#authorize-clients); then their number, rounded up to 16. | Its host. Who its clients are, even if it is one of them or has their public keys. |
+| Observer of one router | That it runs netdb, its peers, and what its first hops learn. Datagram types are in clear. | Keys and records. |
+| First hop with the last relay or a replica; observer of both | By timing: which address made which request. | |
+
+## The bound on one address prefix
+
+One address prefix (IPv4 /16, IPv6 /32) gains 8 floodfills per probation, [up to](../docs/protocol/membership.md#joining) a 24th of the table or 16. From 384 floodfills on, that is at most an
+eighth of the seniors. The bound holds when a floodfill enters the prefix, also by an address change; no one is removed if the table shrinks later. A former member counts for as long as it keeps its age.
+So one host still suffices for the first four rows, but among 2,500 floodfills it has only 104 identities at a time. A majority takes over 12 prefixes (calculated).
+
+## Remaining effects of other attacks
+
+- Any floodfill of the table can copy records through replication requests.
+- Each replica that offers an invalid record can add an attempt to a lookup, and each false roster can cost a poll 9.4 MB. A floodfill that fills a last relay's 16 MiB for replies makes it refuse requests meanwhile.
+- Router records that never answer delay the entry of new relays, and floods of candidates delay that of volunteers.
+- A silent third of the [electorate](../docs/protocol/membership.md#electorate), if at least 4 or half, blocks admissions and removals. Reads and saves continue in the current table.
+- A former member can delay or block an erased founder with an old roster backup, if no newer one arrives.
+- `BUSY` is not authenticated, so whoever receives at the address of a member or a pooled relay can keep it listed.
+- A majority of floodfills with a wrong time can make calls fail, and cause [wrong answers](../docs/guarantees.md#wrong-answers).
+- A router that never hosted a private service [may know no restriction](../docs/services.md#what-a-host-cannot-know) after a lapse, if the floodfills have lost its last record.
+- A client envelope of the earlier format opens wherever it is copied, so another service's owner can recognize clients that use one key for both.
+
+## Summary of the measured attacks
+
+`.ci/suites/sybil-matrix` places 3 to 60 fresh or aged Sybils next to one key, in 8 hostile modes. No lookup failed or was stale. Fresh Sybils left the p99 at about 1 s, and aged ones raised it to at most 2.6 s.
+Aged Sybils that answer `BUSY` prevent every `SAVED`, so those runs show only that the record is found.
+
+With 3 such Sybils no lookup failed, with 5 up to 0.14% failed or were stale, and with 8 nearly all. The wrong answers are marked `confirmed`.
+
+With 20% hostile relays no lookup failed, and the p99 was at most 3.2 s. A client is still cut off, or served a stale and unconfirmed record, while the 4 tunnels that it tries all end at hostile last relays.
+With a share p of those, that is about p⁴ of the lookups, for up to 12 minutes, because the result of a lookup never rebuilds a tunnel (R12).
+
+A client does not start on the slowest of its 5 tunnels, so fast hostile relays gain at most a factor of 1.25 in their share of its requests. Services avoid no tunnel.
+Timeouts and refusals also move a client off its tunnel, which added a factor of up to 1.19 on hosts near saturation.
+Relays see whether a tunnel is in its pool's slowest [quartile](../docs/protocol/tunnels.md#pools-and-paths), and a last relay can infer the quartile from the routes of hot keys.
+
+## Undefended attacks in detail
+
+- Timing analysis by anyone who sees both ends of a tunnel. There is no cover traffic and no mixing.
+- An attacker who prepares senior identities for a chosen service and day, or who gains a majority of the floodfills or
+  seeds. [Membership](../docs/protocol/membership.md#limits) lists what a smaller share of liars can do.
+- Later relays that break tunnels on purpose. Two such tunnels on one first hop move its traffic to a standby, which then sees the
+  origin too. To get a sticky hop replaced they must keep it down for 60 s.
+- A floodfill that is both a first hop and, through another tunnel, a replica or last relay. It can correlate the two by timing.
+  A router uses floodfills as first hops only if no other relay works. If it reaches only one, that floodfill can steer the choice of the other first hop.
+- A floodfill that keeps requesting catch-ups from a key's replicas. It blocks the publishes of a router whose round trips exceed about 2.5 s.
+- A hot key whose [proxies](../docs/protocol/attestation.md#limits) all fail, as far as its lookups exceed what its replicas can answer.
+- Four of the five floodfills of one poll that list a key as hot for that router alone, in their votes or by a push at a time of their choice. Their proxies or the key's replicas can then recognize its lookups of that key until its next poll. With 20% hostile floodfills that is 0.7% of the polls (calculated). A hostile witness of the key can do the same if it observes whom the router polls, with a notice that expires before it spreads. The list also shows everyone which routing keys are popular, and when a crowd begins.
+- A last relay that picks hostile ones among the 5 proxies of a first attempt. With two, it chooses which 5 seniors answer, so the lookup may miss an unconfirmed save.
+- Anyone who imitates [sudden crowds](../docs/protocol/attestation.md#sudden-crowds). That sends a few keys' lookups through proxies, costs about as many datagrams as the polls, and can leave no push for a real crowd. It changes no answer.
+- Congestion as a side channel. A router's identities share its processor and uplink, and a congestion window and a budget of builds while it is busy.
+- A floodfill that sends its own routers in an application's sample. It gets at most its share, but that is all of the result if no other source has a match. A last relay can discard the replies of a quarter of the sources, or by stalling of almost half.
+- An owner that passes a peer a version which it has saved nowhere. If the peer [verifies](../docs/overlay.md#records-from-peers) it and then restarts, colluding replicas can recognize that identity's repeated queries.
+- Recognizing a watch. Its lookups recur shortly before the record expires, so a first hop that holds the address can guess the service from their times.
+- Router options that identify or mislead. They are public, and only their owner vouches for them.
+- What the bridge of a router that has only IPv6 can see and do; see [its limits](../docs/protocol/ipv6.md#limits).
+- Relay Sybils. Relays serve no probation; they are limited only per address prefix.
+- Correlating a service's downtime with that of a router, whose record is public.
+- Blocking. The list of floodfills is public, and the protocol is not disguised.
+- Floods that fill a router's downlink. [Overload](../docs/overload.md) covers what does reach it.
+- A stolen master key or router key, and a retired key whose thief [fills the replicas' space for retirements](../docs/threat-model.md#stolen-keys).
+- A former replica that follows a service across rotations, or aims Sybils at it. Service keys are [not blinded](blinded-keys.md).
+- Later theft of a floodfill's key, which decrypts recorded queries to it, and its own direct queries. Only tunnel cells are forward secret.

@@ -72,3 +72,19 @@ that the survey has not found silent, until ordinary builds succeed again. A flo
 reachable. It never becomes sticky, and the pool keeps a tunnel with another first hop to query it (R11). If too few
 floodfills are reachable for a path, sampled relays complete it, beginning with the last relay. If only one floodfill and no
 standby is reachable, the middle relay of a tunnel through that floodfill becomes the other first hop, and is not sticky either.
+
+## Policy of the origin
+
+- Each identity has its own pool, with its own budget for builds and probes (R12). A client keeps 4 or 5 tunnels for about 10 minutes each, and a service builds one per publish.
+- Relays are drawn uniformly from the router's sample, never by latency, with different address prefixes if the network's rule is on (`RelaySelector`).
+- Requests stay on one tunnel of a random order, except that the slowest of 5 is avoided (`TunnelRanking`). No tunnel is closed or built for its round trip, which
+  [bounds the exposure](../docs/threat-model.md#fast-relays). The other four are the pool's **quartiles** of round trips, and requests through the slowest have high redundancy.
+
+A pool offers only its healthiest tunnels. It withholds a tunnel whose answer is overdue or whose relay refuses a cell, and replaces one that misses its probes or keeps losing
+requests (`TunnelHealth`, `TunnelMonitor`). Because of receipts, a slow or silent replica changes no tunnel's state and causes no rebuild (R12).
+
+A last relay that reaches no floodfill returns empty responses, and so does one whose targets are all silent. To tell them apart, the origin sends
+[`RELAY_PING`](../docs/protocol/presence.md) through the tunnel to 8 random floodfills, and replaces the tunnel only if none replies or refuses (`LastRelayCheck`).
+
+Each new first hop is another relay that sees the router's address. So a router has sticky first hops, two by default, which all its pools share and which survive restarts.
+While one is down, a standby takes its traffic, and only lasting failures replace it (`FirstHopSet`). Refusals and isolation (R15) replace no hop.

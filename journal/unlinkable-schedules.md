@@ -81,3 +81,24 @@ A lookup of each service after a start would cover more, but shows the start to 
 - Services that lapse together return together. [The threat model](../docs/threat-model.md#linking-a-service-to-its-host) lists the rest.
 - The first start after an upgrade has no rows, and publishes all services at once. The router's record then waits.
 - A relay's start is visible to anyone who pings it. Only a service that stays on its schedule is safe from that observer.
+
+## What remains observable
+
+Colluding floodfills can follow an identity, though not its address, from one tunnel to the next. A retry or a hedge asks for the
+same routing key through a second tunnel within seconds, which joins the two ephemeral keys if few others ask for that key. So
+do a watch's recurring lookups, and all stores of a service. A pool's tunnels overlap in time, so these links form chains, and
+everything in a chain is one identity's. Chains of 11 minutes have been observed, and nothing bounds them. An application that
+needs two activities to be unlinkable gives each its own client identity.
+
+Anyone can read the times of every router's record, and of each service whose address they hold. Replicas also see stores and lookups. A [restart](../docs/services.md#restarts), a suspend,
+a reconnection, a clock step, a rotation, or a new address or option changes none of a live service's times (R12). This remains observable:
+
+| Event | Observer learns |
+|---|---|
+| An outage that makes services overdue or lapse: any service after 10 minutes, one in 20 after a minute, and one with an entry point of `@40s` after 20 s | They return within seconds of each other, or two minutes on a large host, and so share a host. The same follows a start without a stored save, as after an upgrade or from a backup. |
+| That outage also makes the router's record overdue, or changes it | The host is one of the routers that publish in the next 5.5 minutes: 5,800 of 60,000 (calculated). Five such outages identify it, or two if the observer tracks every router's intervals. A floodfill does not wait, unless its record is live and unchanged. |
+| A host has thousands of services | Each publish has its own tunnel, so the first hops can count the services: 10,000 build 17 tunnels a second. A batch, or their return after an outage, is a burst that every floodfill sees. Its first hops, and an observer of its uplink, can match that burst to its address, and so to each service that is dated in it. |
+| A service has several active hosts | Their number, and from the expiries which entry points belong together and when each host renews. A host can be told from the others only while its entry points or its schedule continue. |
+| Any start | Its time, if the observer pings the router's address, or runs a floodfill that it polls or that holds its record. That identifies the host only of services in the first row, and of those that lose their replicas during the outage. |
+| A claim, as at a first publish, a takeover or after a lapse | Its time, from every record of that [term](../docs/protocol/directory.md#a-hosts-publish): for 12 hours on average. So the first row stays visible that long, and so does a change of hosts or of readers. |
+| Calls for several services, or for a service and the router's options, at one time | They are dated alike. So is a call just after the router has published. A router's first record is dated up to 33 minutes back, which hides its first start from those who did not see it arrive. |
