@@ -24,13 +24,16 @@ final class RestoreDetector implements AutoCloseable {
     private final VersionBound runMarker = new VersionBound();
     private volatile boolean usesRunMarker;
 
-    /** Durably empties {@code file}, which is outdated from the first signature on. */
-    RestoreDetector(Path file) throws IOException {
+    /** Durably empties {@code file}, which is outdated from the first signature on. No record precedes a first start. */
+    RestoreDetector(Path file, boolean isFirstStart) throws IOException {
         this.file = file;
         String text = Files.notExists(file)
                 ? ""
                 : Files.readString(file, StandardCharsets.ISO_8859_1).strip();
         stopVersion = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+        if (isFirstStart) {
+            ownRecord.recordNewestVersion(1);
+        }
         if (!text.isEmpty()) {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 channel.truncate(0).force(true);
@@ -100,7 +103,10 @@ final class RestoreDetector implements AutoCloseable {
 
         /** Returns 0 if it is unknown. */
         long getVersion() {
-            return isConfirmed ? highestVersion : highestVersion == 0 ? stopVersion : 0;
+            if (isConfirmed) {
+                return highestVersion;
+            }
+            return hasStopVersion() ? Math.max(stopVersion, highestVersion) : 0;
         }
     }
 }

@@ -72,7 +72,8 @@ final class RouterResources implements AutoCloseable {
                     SqliteDatabase.open(directory.prepareDatabaseFile(RECORD_FILE), MAX_QUEUED_WRITE_BYTES));
             Path stateFile = directory.prepareDatabaseFile("state.db");
             directoryPath = stateFile.resolveSibling(".");
-            restoreDetector = addResource(new RestoreDetector(stateFile.resolveSibling("last-stop")));
+            firstStart = directory.hasFirstStartMarker();
+            restoreDetector = addResource(new RestoreDetector(stateFile.resolveSibling("last-stop"), firstStart));
             RowChecksums.repairRows(stateFile, this::handleLostRow);
             PageSize.convertFile(stateFile);
             stateDatabase = addResource(SqliteDatabase.open(stateFile, MAX_QUEUED_WRITE_BYTES));
@@ -91,7 +92,6 @@ final class RouterResources implements AutoCloseable {
                     "router-options",
                     stateFile.resolveSibling("options.changes"));
             socket = addResource(loop.bind(udpListen, firstHopCount * BUFFER_BYTES_PER_FIRST_HOP));
-            firstStart = directory.hasFirstStartMarker();
         } catch (IOException | RuntimeException exception) {
             close();
             throw exception;

@@ -11,9 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.node.RunMarker;
 import net.redwater.netdb.core.record.HostRole;
+import net.redwater.netdb.core.record.LookupTarget;
+import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.router.config.DataDirectory;
 import net.redwater.netdb.router.config.ServiceKeyFile;
 import net.redwater.netdb.router.storage.DatabaseFiles;
 import org.junit.jupiter.api.AfterAll;
@@ -95,6 +100,7 @@ class RestartScheduleTest {
         try (Router router = network.startRouter("restored")) {
             registerService(router, "second.key");
             assertThat(lookUpVersion(router)).isEqualTo(version);
+            waitForRunMarker("restored");
         }
 
         writeDataDirectory("restored", backup);
@@ -117,6 +123,7 @@ class RestartScheduleTest {
         try (Router router = network.startRouter("withdrawing")) {
             assertThat(router.getServices().unregister(service.address()).join())
                     .containsInstanceOf(PublishResult.Saved.class);
+            waitForRunMarker("withdrawing");
         }
 
         writeDataDirectory("withdrawing", backup);
@@ -214,13 +221,22 @@ class RestartScheduleTest {
         }
     }
 
+    /** The first marker is that of the second run. It is published beside the services, so their results do not imply it. */
+    private static void waitForRunMarker(String routerName) throws IOException {
+        RouterIdentity identity = new DataDirectory(directory.resolve(routerName)).loadIdentity();
+        waitForVersion(
+                RunMarker.deriveIdentity(new StandardCryptoSuite(), identity).getLookupTarget());
+    }
+
     private static long lookUpVersion(Router router) {
+        return waitForVersion(router.getKey());
+    }
+
+    private static long waitForVersion(LookupTarget target) {
         try (Client client = network.getFounders().get(0).createClient("observer")) {
             LoopbackNetwork.waitForResult(
-                    "the router's record is found",
-                    () -> client.lookup(router.getKey()),
-                    result -> result instanceof LookupResult.Found);
-            return ((LookupResult.Found) client.lookup(router.getKey()).join()).version();
+                    "the record is found", () -> client.lookup(target), result -> result instanceof LookupResult.Found);
+            return ((LookupResult.Found) client.lookup(target).join()).version();
         }
     }
 }

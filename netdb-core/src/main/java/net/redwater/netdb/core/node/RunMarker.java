@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import net.redwater.netdb.core.client.ClientFactory;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.hosting.PublicationListener;
 import net.redwater.netdb.core.hosting.PublishObserver;
@@ -19,6 +20,8 @@ import net.redwater.netdb.core.runtime.Environment;
  * must not show (R12).
  */
 public final class RunMarker {
+    private static final long LOOKUP_RETRY_MILLIS = 10_000;
+
     private final Environment environment;
     private final RouterIdentity identity;
     private final ClientFactory clientFactory;
@@ -38,8 +41,11 @@ public final class RunMarker {
         this.publisherFactory = publisherFactory;
         this.channel = channel;
         this.presence = presence;
-        identity = RouterIdentity.derive(
-                environment.crypto(), environment.crypto().deriveKey(routerIdentity.seed(), "netdb run marker"));
+        identity = deriveIdentity(environment.crypto(), routerIdentity);
+    }
+
+    public static RouterIdentity deriveIdentity(CryptoSuite crypto, RouterIdentity routerIdentity) {
+        return RouterIdentity.derive(crypto, crypto.deriveKey(routerIdentity.seed(), "netdb run marker"));
     }
 
     public void lookupRecord(Consumer<OperationResult> callback) {
@@ -57,20 +63,30 @@ public final class RunMarker {
         if (pausesPublishing) {
             presence.pausePublishing();
         }
+        scheduleLookup(0, pausesPublishing ? presence::resumePublishing : () -> {}, previous -> {
+            if (previous instanceof OperationResult.Found found
+                    && found.record().getHeader().version() > storedVersion) {
+                publisherFactory.discardStoredSchedules();
+            }
+            previousCallback.accept(previous);
+            publishUntilSaved(publisher);
+        });
+    }
+
+    /** Repeats a failed lookup, because the next marker overwrites the only evidence of a later run. */
+    private void scheduleLookup(long delayMillis, Runnable firstResultCallback, Consumer<OperationResult> callback) {
         environment
                 .scheduler()
                 .schedule(
-                        0,
-                        () -> lookupRecord(previous -> {
-                            if (previous instanceof OperationResult.Found found
-                                    && found.record().getHeader().version() > storedVersion) {
-                                publisherFactory.discardStoredSchedules();
+                        delayMillis,
+                        () -> lookupRecord(result -> {
+                            if (result instanceof OperationResult.Unavailable
+                                    || result instanceof OperationResult.Busy) {
+                                scheduleLookup(LOOKUP_RETRY_MILLIS, () -> {}, callback);
+                            } else {
+                                callback.accept(result);
                             }
-                            previousCallback.accept(previous);
-                            publishUntilSaved(publisher);
-                            if (pausesPublishing) {
-                                presence.resumePublishing();
-                            }
+                            firstResultCallback.run();
                         }));
     }
 

@@ -1,0 +1,54 @@
+package net.redwater.netdb.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import net.redwater.netdb.core.crypto.CryptoSuite;
+import net.redwater.netdb.core.crypto.StandardCryptoSuite;
+import net.redwater.netdb.core.record.NetworkParameters;
+import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.SignedRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a router writes if it stops after it has signed its record, and before that record is saved. */
+class RestoreDetectorTest {
+    private static final long SIGNED_VERSION = 700;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void firstRunWritesTheSignedVersion() throws IOException {
+        assertThat(stopBeforeSave("", true)).isEqualTo("700");
+    }
+
+    @Test
+    void runAfterACleanStopWritesTheHigherVersion() throws IOException {
+        assertThat(stopBeforeSave("500", false)).isEqualTo("700");
+        assertThat(stopBeforeSave("900", false)).isEqualTo("900");
+    }
+
+    @Test
+    void runAfterACrashWritesNoVersion() throws IOException {
+        assertThat(stopBeforeSave("", false)).isEmpty();
+    }
+
+    private String stopBeforeSave(String previousText, boolean isFirstStart) throws IOException {
+        Path file = Files.writeString(directory.resolve("last-stop"), previousText);
+        CryptoSuite crypto = new StandardCryptoSuite();
+        SignedRecord record = SignedRecord.sign(
+                crypto,
+                NetworkParameters.createDefault(7),
+                RouterIdentity.derive(crypto, new byte[32]),
+                SIGNED_VERSION,
+                1,
+                new byte[0]);
+        try (RestoreDetector detector = new RestoreDetector(file, isFirstStart)) {
+            detector.createObserver().signatureListener().accept(record);
+        }
+        return Files.readString(file);
+    }
+}
