@@ -79,9 +79,14 @@
   </dependencies>
 
   <build>
-    <!-- For the modules that applications depend on. They run in `verify`, so that `./netdb` builds no slower. -->
     <pluginManagement>
       <plugins>
+        <!-- Without this, the prefix `failsafe:` on a command line makes Maven download the latest release. -->
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.6.1</version>
+        </plugin>
+        <!-- Sources and Javadoc of the modules that applications depend on, in `verify`, so that `./netdb` builds no slower. -->
         <plugin>
           <artifactId>maven-source-plugin</artifactId>
           <version>3.4.0</version>

@@ -109,7 +109,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
           <!-- Each test class starts its own network, so they run in parallel where there are enough cores. -->
           <forkCount>0.125C</forkCount>
