@@ -116,7 +116,12 @@ test('keeps selected text while the figures change', async (testContext) => {
       document.getSelection().selectAllChildren(document.querySelector(target));
       return document.getSelection().toString();
     }, selector);
-    await waitForText(page, '#relay-count', String(Number(await page.textContent('#relay-count')) + 2));
+    // Each count is shown for only one poll, so a wait for an exact one could miss it.
+    const minCount = Number(await page.textContent('#relay-count')) + 2;
+    await page.waitForFunction(
+      (count) => Number(document.getElementById('relay-count').textContent) >= count,
+      minCount,
+    );
 
     assert.notEqual(selectedText, '');
     assert.equal(await page.evaluate(() => document.getSelection().toString()), selectedText);
