@@ -135,6 +135,11 @@ public final class Placement {
         return table.contains(routerKey) ? table.getRange(routerKey.getPosition()) : ReplicaRange.EMPTY;
     }
 
+    /** Returns the groups of {@code routingKey} to which this floodfill belongs in the current table. */
+    public int getGroupMask(RoutingKey routingKey) {
+        return membership.getTable().getReplicas(routingKey).getGroupMask(getPosition());
+    }
+
     /** Polls early if a peer's table gives this floodfill more than its own does, because that peer's catch-up waits for it (R7). */
     public void checkExpectedRange(ReplicaRange expectedRange) {
         if (!getRange(membership.getTable()).covers(expectedRange)) {

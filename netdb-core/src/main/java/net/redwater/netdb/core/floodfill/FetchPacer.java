@@ -39,6 +39,11 @@ final class FetchPacer {
         return true;
     }
 
+    /** Lets the next fetch start at once, because an unfinished catch-up has made a lookup retry. Such retries may be the queue's cause. */
+    void expediteFetch() {
+        nextFetchMillis = Long.MIN_VALUE;
+    }
+
     /** The delay is random, so that every waiting session has the same chance. */
     void scheduleRetry(Runnable task) {
         environment.scheduler().schedule(environment.random().nextLong(INTERVAL_MILLIS, 2 * INTERVAL_MILLIS), task);

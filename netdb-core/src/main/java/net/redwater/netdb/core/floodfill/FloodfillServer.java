@@ -159,6 +159,7 @@ public final class FloodfillServer implements RequestHandler {
                 new ReplicaState(environment, store.getEntryCount() > 0, store.hasDamagedRows(), isFoundersFirstStart);
         DiskVerifier diskVerifier = new DiskVerifier(environment, identity, state);
         RetirementStore retirements = new RetirementStore(environment, network, limits.getMaxRetirementCount());
+        FetchPacer fetchPacer = new FetchPacer(environment, loadControl);
         Reconciler reconciler = new Reconciler(
                 environment,
                 network.parameters(),
@@ -168,7 +169,7 @@ public final class FloodfillServer implements RequestHandler {
                 store,
                 retirements,
                 diskVerifier,
-                new FetchPacer(environment, loadControl));
+                fetchPacer);
 
         RecordMigration migration = new RecordMigration(
                 environment,
@@ -218,7 +219,8 @@ public final class FloodfillServer implements RequestHandler {
                         placement,
                         referralPolicy,
                         attester,
-                        crowdDetector),
+                        crowdDetector,
+                        fetchPacer),
                 new RetirementServer(
                         environment, membership, directChannel, loadControl, placement, store, retirements),
                 new ProxyServer(environment, network, membership, identity.key(), directChannel, capacity, loadControl),

@@ -11,6 +11,7 @@ import net.redwater.netdb.core.directory.LookupQuery;
 import net.redwater.netdb.core.directory.Referral;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.overload.Priority;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.VersionStamp;
 import net.redwater.netdb.core.routing.RoutingKey;
@@ -30,6 +31,7 @@ final class LookupHandler {
     private final ReferralPolicy referralPolicy;
     private final Attester attester;
     private final CrowdDetector crowdDetector;
+    private final FetchPacer fetchPacer;
     private final Counter answerCounter;
     private final Counter referralCounter;
     private final Counter attestationCounter;
@@ -43,7 +45,8 @@ final class LookupHandler {
             Placement placement,
             ReferralPolicy referralPolicy,
             Attester attester,
-            CrowdDetector crowdDetector) {
+            CrowdDetector crowdDetector,
+            FetchPacer fetchPacer) {
         Metrics metrics = environment.metrics();
         clock = environment.clock();
         this.store = store;
@@ -53,6 +56,7 @@ final class LookupHandler {
         this.referralPolicy = referralPolicy;
         this.attester = attester;
         this.crowdDetector = crowdDetector;
+        this.fetchPacer = fetchPacer;
         answerCounter = metrics.getCounter("floodfill_answers", "Lookup queries answered.");
         referralCounter = metrics.getCounter("floodfill_referrals", "Answers that referred the client to proxies.");
         attestationCounter = metrics.getCounter("floodfill_attestations", "Answers signed for proxies.");
@@ -112,6 +116,10 @@ final class LookupHandler {
             Function<DirectoryReply.Answer, byte[]> encoder) {
         ReadinessTracker.Readiness readiness =
                 readinessTracker.getReadiness(query.routingKey(), store.findRecord(query.routingKey()), record);
+        if (request.getPriority() == Priority.RETRY
+                && (placement.getGroupMask(query.routingKey()) & ~readiness.groupMask()) != 0) {
+            fetchPacer.expediteFetch();
+        }
         // An answer in no group counts for nothing, but gives the reader a last known record.
         if (readiness.groupMask() == 0 && (record == null || !placement.isTableExpired())) {
             notReadyCounter.increment();
