@@ -10,6 +10,12 @@
 
   <artifactId>netdb-router</artifactId>
 
+  <properties>
+    <!-- These tests run routers in real time, in cold JVMs that start together. The optimizing compiler would double their CPU time. -->
+    <forkCount>0.5C</forkCount>
+    <argLine>-Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>net.redwater.netdb</groupId>

@@ -104,7 +104,12 @@ final class BackupsTest {
                     "the reader has a table and a tunnel",
                     () -> client.isReady().join() && reader.getStatus().join().isHealthy());
 
-            assertThat(client.lookup(service.address()).join()).isInstanceOf(Failure.Unavailable.class);
+            // A router that lacks processor time reports the timeout of a lookup as BUSY.
+            LoopbackNetwork.waitUntil("a lookup is unavailable", () -> {
+                LookupResult result = client.lookup(service.address()).join();
+                assertThat(result).isInstanceOfAny(Failure.Unavailable.class, Failure.Busy.class);
+                return result instanceof Failure.Unavailable;
+            });
         } finally {
             restored.forEach(Router::close);
         }

@@ -3,7 +3,6 @@ package net.redwater.netdb.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +50,8 @@ class HostingCallLimitsTest {
     @Test
     void publicationThatStartsAtTheCallLimitIsSavedLater() throws Exception {
         Router host = network.getFounders().get(0);
-        CallDispatcher dispatcher = getDispatcher(host);
+        // Public calls end within 10 s, so only the dispatcher holds a router at its limit on a machine of any speed.
+        CallDispatcher dispatcher = RouterInternals.getDispatcher(host);
         AtomicBoolean saved = new AtomicBoolean();
         List<CompletableFuture<PublishResult>> pendingCalls = Stream.generate(
                         () -> dispatcher.submitPublish(callback -> {}))
@@ -93,12 +93,5 @@ class HostingCallLimitsTest {
 
     private static ServiceIdentity createService(String name) throws IOException {
         return ServiceKeyFile.create(directory.resolve(name + ".key"));
-    }
-
-    /** Public calls end within 10 s, so only the dispatcher can hold a router at its limit regardless of the machine's speed. */
-    private static CallDispatcher getDispatcher(Router router) throws ReflectiveOperationException {
-        Field field = Router.class.getDeclaredField("dispatcher");
-        field.setAccessible(true);
-        return (CallDispatcher) field.get(router);
     }
 }

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +15,7 @@ import net.redwater.netdb.core.wire.ByteWriter;
 import net.redwater.netdb.router.config.EndpointText;
 import net.redwater.netdb.router.config.RouterConfig;
 import net.redwater.netdb.router.config.ServiceKeyFile;
+import net.redwater.netdb.router.storage.WriteFault;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,17 +44,16 @@ class RouterHealthTest {
 
     @Test
     void failingWritesAreAProblemUntilTheySucceed() throws Exception {
-        try (Router router = network.startRouter("disk");
-                Connection connection =
-                        DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("disk/state.db"));
-                Statement statement = connection.createStatement()) {
-            statement.execute(
+        Path stateFile = directory.resolve("disk/state.db");
+        try (Router router = network.startRouter("disk")) {
+            WriteFault.executeSql(
+                    stateFile,
                     "CREATE TRIGGER disk_full BEFORE INSERT ON entries BEGIN SELECT RAISE(FAIL, 'disk full'); END");
             router.getOptions().replace(Map.of()).join();
 
             assertThat(getProblems(router)).contains("state.db cannot be written");
 
-            statement.execute("DROP TRIGGER disk_full");
+            WriteFault.executeSql(stateFile, "DROP TRIGGER disk_full");
             LoopbackNetwork.waitUntil(
                     "the router is healthy", () -> getProblems(router).isEmpty());
         }

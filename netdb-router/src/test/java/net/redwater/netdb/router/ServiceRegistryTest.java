@@ -394,8 +394,16 @@ class ServiceRegistryTest {
         return lastResult.get().orElseThrow();
     }
 
+    /** A save needs only a quorum. A replica that has only the withdrawal's claim makes a retired key's update unavailable, not rejected. */
     private void withdrawOnOtherHost() {
-        assertSaved(network.getFounders().get(0).withdraw(master).join());
+        PublishResult result = network.getFounders().get(0).withdraw(master).join();
+        assertSaved(result);
+        long version = ((PublishResult.Saved) result).version();
+        LoopbackNetwork.waitUntil(
+                "every replica has the withdrawal",
+                () -> network.getFounders().stream()
+                        .allMatch(founder -> RouterInternals.hasStoredVersion(
+                                founder, master.address().key(), version)));
     }
 
     private void restartHost() throws IOException {

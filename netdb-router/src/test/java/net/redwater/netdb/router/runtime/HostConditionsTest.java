@@ -47,7 +47,7 @@ class HostConditionsTest {
 
                 assertThat(CompletableFuture.runAsync(() -> {}, scheduler))
                         .as("task after a log line")
-                        .succeedsWithin(Duration.ofSeconds(5));
+                        .succeedsWithin(Duration.ofSeconds(30));
             } finally {
                 unblocked.complete(null);
             }

@@ -44,7 +44,8 @@ class SourceAddressTest {
 
     @BeforeEach
     void bindSockets() throws IOException {
-        peer = new DatagramSocket(Endpoint.ofLoopback(0).toSocketAddress());
+        // Routers in other test JVMs could still send to the previous owner of an ephemeral port.
+        peer = new DatagramSocket(LoopbackPorts.reserveEndpoint().toSocketAddress());
         peer.setSoTimeout(30_000);
         table = new SourceTable(
                 DatagramChannels.bind(

@@ -178,8 +178,10 @@ class UdpSocketTest {
         return new Envelope(datagram, Extensions.NONE.withField(200, new byte[] {1})).encode();
     }
 
+    /** Routers in other test JVMs could take a released ephemeral port, or still send to its previous owner. */
     private UdpSocket bindSocket(String host) throws IOException {
-        UdpSocket socket = loop.bind(EndpointText.parse(host + ":0"));
+        UdpSocket socket = loop.bind(
+                EndpointText.parse(host + ":" + LoopbackPorts.reserveEndpoint().port()));
         socket.setReceiver((source, content) -> received.add(new Datagram(source, content)));
         return socket;
     }
