@@ -71,7 +71,10 @@ enum Configuration {
     BUG_400,
     BUG_500,
     BUG_501,
-    BUG_502;
+    BUG_502,
+    BUG_961,
+    BUG_961_AND_EXPIRY,
+    BUG_961_AND_ROTATION;
 
     private static final int ANY_CALL_COUNT = 9;
 
@@ -275,7 +278,25 @@ enum Configuration {
                         .withHost(MASTER_KEY, 2, REMOVE_A, RENEW)
                         .withInitialGeneration(1)
                         .withHost(1, 1, RENEW);
+            case BUG_961 ->
+                allowRepairBesideLiar(Quorums.createMajorities("ABC").withWideConfirmedSaves());
+            case BUG_961_AND_EXPIRY -> BUG_961.createBaseScenario().withTicks(2).withFeatures(JOINT_LOSS);
+            case BUG_961_AND_ROTATION ->
+                allowRepairBesideLiar(Quorums.createMajorities("A"))
+                        .withLiars("B")
+                        .withDurableDisks("A")
+                        .withRotation(1, Quorums.createMajorities("BCD").withWideConfirmedSaves())
+                        .withTicks(1)
+                        .withFeatures(JOINT_LOSS);
         };
+    }
+
+    private static Scenario allowRepairBesideLiar(Quorums table) {
+        return allowRepair(
+                        allowCalls(2).withPublicRecord().withHost(1, 1, RENEW).withHost(2, 1, RENEW))
+                .withTable(table)
+                .withLiars("A")
+                .withFeatures(Scenario.Feature.LIAR_IN_REPAIR);
     }
 
     private static Scenario allowCalls(int callCount) {

@@ -46,6 +46,10 @@ final class Host {
     Header pending = Header.NONE;
 
     int replyMask;
+
+    /** The replies that say that they depend on a repair. */
+    int repairedReplyMask;
+
     ModelState.TablePhase firstTablePhase = ModelState.TablePhase.PREVIOUS;
 
     Host copy() {
@@ -65,6 +69,7 @@ final class Host {
         copy.earlierCalls = earlierCalls;
         copy.pending = pending;
         copy.replyMask = replyMask;
+        copy.repairedReplyMask = repairedReplyMask;
         copy.firstTablePhase = firstTablePhase;
         return copy;
     }
@@ -73,6 +78,7 @@ final class Host {
         phase = newPhase;
         pending = header;
         replyMask = 0;
+        repairedReplyMask = 0;
         firstTablePhase = tablePhase;
     }
 
@@ -82,7 +88,7 @@ final class Host {
         settledMask = 0;
     }
 
-    /** Omits {@link #replyMask}, which counts with the replicas, and what a host without further calls cannot use. */
+    /** Omits the masks of replies, which count with the replicas, and what a host without further calls cannot use. */
     @SuppressWarnings("EnumOrdinal") // Fingerprints are not stored.
     long computeFingerprint(boolean canCallAgain) {
         if (phase == Phase.IDLE && !canCallAgain) {

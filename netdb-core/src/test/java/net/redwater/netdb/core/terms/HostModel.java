@@ -170,6 +170,12 @@ final class HostModel {
             if (isLookup(host) || (host.phase == Phase.CLAIM && rules.contains(Rule.GRANT_SHOWS_THE_RECORD))) {
                 learnRecord(host, replica.record(), state.now);
             }
+            if (host.phase == Phase.STORE
+                    && scenario.has(Feature.LIAR_IN_REPAIR)
+                    && rules.contains(Rule.REPAIRED_ACKNOWLEDGMENT_CONFIRMS_NOTHING)
+                    && replica.dependsOnRepair()) {
+                host.repairedReplyMask |= 1 << replicaIndex;
+            }
             if (!isLookup(host)) {
                 state.replicas[replicaIndex] = replicaModel.storeHeader(replica, host.pending, state.now);
             }
@@ -247,7 +253,10 @@ final class HostModel {
     boolean hasNarrowSave(ModelState state, Host host) {
         return host.phase == Phase.STORE
                 && listQuorums(state, host).stream()
-                        .allMatch(quorums -> replicaModel.getSaveQuorum(quorums).test(host.replyMask));
+                        .map(quorums -> scenario.has(Feature.LIAR_IN_REPAIR)
+                                ? quorums.save()
+                                : replicaModel.getSaveQuorum(quorums))
+                        .allMatch(quorum -> quorum.test(host.replyMask));
     }
 
     int computeSettledMask(Header savedRecord) {
@@ -294,12 +303,19 @@ final class HostModel {
             }
             case CLAIM -> completeClaim(state, hostIndex);
             case STORE -> {
-                state.savedCalls |= host.pending.origin().call();
+                state.savedCalls |=
+                        isSaveChecked(state, host) ? host.pending.origin().call() : 0;
                 host.settledMask = computeSettledMask(host.pending);
                 completeStore(state, hostIndex);
             }
             case IDLE -> throw new IllegalStateException("host " + hostIndex + " has no call");
         }
+    }
+
+    private boolean isSaveChecked(ModelState state, Host host) {
+        return !scenario.has(Feature.LIAR_IN_REPAIR)
+                || listQuorums(state, host).stream()
+                        .allMatch(quorums -> quorums.confirmedSave().test(host.replyMask & ~host.repairedReplyMask));
     }
 
     /** A narrow save has these effects on its host too. Only its caller is promised nothing. */

@@ -105,7 +105,8 @@ final class ModelState {
         for (int index = 0; index < replicas.length; index++) {
             int replyBits = 0;
             for (Host host : hosts) {
-                replyBits = replyBits << 1 | (host.replyMask >>> index & 1);
+                replyBits =
+                        replyBits << 2 | (host.repairedReplyMask >>> index & 1) << 1 | (host.replyMask >>> index & 1);
             }
             sum += Fingerprints.combine(replicas[index].computeFingerprint(), symmetryClasses[index] << 8 | replyBits);
         }

@@ -33,6 +33,21 @@ record Quorums(
                 memberMask, memberMask, memberMask, majority, majority, majority, majority, majority, all, any);
     }
 
+    /** Returns these quorums with only wide saves confirmed. Among three replicas, every read then has an honest holder beside one liar. */
+    Quorums withWideConfirmedSaves() {
+        return new Quorums(
+                memberMask,
+                closestMask,
+                seniorMask,
+                save,
+                read,
+                wideSave,
+                confirmedRead,
+                confirmedClaim,
+                wideSave,
+                repairRead);
+    }
+
     /** Decides by {@link QuorumPolicy}. */
     static Quorums createGroups(String closest, String senior) {
         ReplicaGroups groups = new ReplicaGroups(createContacts(closest), createContacts(senior));

@@ -22,13 +22,20 @@ record Replica(
         JOINING,
         IN_GAP,
         /** In a gap, after a repair read. */
-        REPAIRABLE
+        REPAIRABLE,
+        /** Ready only by a repair. Searches without {@link Scenario.Feature#LIAR_IN_REPAIR} take this for {@link #READY}. */
+        REPAIRED
     }
 
     static final Replica EMPTY = new Replica(Header.NONE, 0, Rank.NONE, 0, Readiness.READY, 0, 0);
 
     boolean isReady() {
-        return readiness == Readiness.READY;
+        return readiness == Readiness.READY || readiness == Readiness.REPAIRED;
+    }
+
+    /** Returns whether its answers and acknowledgments depend on a repair read. */
+    boolean dependsOnRepair() {
+        return readiness == Readiness.REPAIRABLE || readiness == Readiness.REPAIRED;
     }
 
     boolean hasGap() {

@@ -84,7 +84,7 @@ final class ReplicaModel {
     }
 
     IntPredicate getClaimQuorum(Quorums quorums) {
-        return needsConfirmation() ? quorums.confirmedClaim() : quorums.save();
+        return needsConfirmation() && !scenario.has(Feature.LIAR_IN_REPAIR) ? quorums.confirmedClaim() : quorums.save();
     }
 
     IntPredicate getReadQuorum(Quorums quorums) {
@@ -164,7 +164,7 @@ final class ReplicaModel {
     /** T11: it does not matter who has sent the record, or when. */
     private Replica repairGap(Replica replica, Header heldHeader) {
         return !heldHeader.isSame(Header.NONE) && isRepairTerm(replica, heldHeader)
-                ? replica.withReadiness(Readiness.READY)
+                ? replica.withReadiness(scenario.has(Feature.LIAR_IN_REPAIR) ? Readiness.REPAIRED : Readiness.READY)
                 : replica;
     }
 
@@ -184,7 +184,10 @@ final class ReplicaModel {
             boolean closesGap = scenario.has(Feature.EVICTED_RETIREMENTS)
                     && replica.hasGap()
                     && state.now >= replica.gapTick() + gapDuration;
-            state.replicas[index] = closesGap ? replica.withReadiness(Readiness.READY) : replica;
+            boolean endsRepair = replica.readiness() == Readiness.REPAIRED
+                    && (state.now >= replica.gapTick() + Scenario.LIFETIME
+                            || !rules.contains(Rule.REPAIR_IS_STATED_FOR_THE_RETENTION));
+            state.replicas[index] = closesGap || endsRepair ? replica.withReadiness(Readiness.READY) : replica;
         }
     }
 
@@ -314,6 +317,14 @@ final class ReplicaModel {
     /** Returns the ready replicas under the routing key of {@code replicaIndex}. */
     int getSourceMask(ModelState state, int replicaIndex) {
         int nextEpochMask = scenario.getNextEpochMask();
-        return state.getReadyMask() & ((nextEpochMask >>> replicaIndex & 1) != 0 ? nextEpochMask : ~nextEpochMask);
+        int sourceMask =
+                state.getReadyMask() & ((nextEpochMask >>> replicaIndex & 1) != 0 ? nextEpochMask : ~nextEpochMask);
+        for (int index = 0; index < state.replicas.length; index++) {
+            if (state.replicas[index].dependsOnRepair()
+                    && (index == replicaIndex || rules.contains(Rule.REPAIRED_REPLICA_IS_NO_SOURCE))) {
+                sourceMask &= ~(1 << index);
+            }
+        }
+        return sourceMask;
     }
 }

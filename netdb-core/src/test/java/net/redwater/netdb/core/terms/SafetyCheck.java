@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 final class SafetyCheck {
     private final Scenario scenario;
     private final ReplicaModel replicaModel;
+    private final boolean countsRepairedAnswers;
 
     SafetyCheck(TermModel model) {
         scenario = model.scenario;
         replicaModel = model.replicaModel;
+        countsRepairedAnswers = !model.rules.contains(Rule.REPAIRED_ANSWER_CONFIRMS_NOTHING);
     }
 
     @Nullable
@@ -47,7 +49,8 @@ final class SafetyCheck {
         int missingMask = 0;
         for (int index = 0; index < state.replicas.length; index++) {
             Replica replica = state.replicas[index];
-            missingMask |= replica.isReady() && replicaModel.isNewer(saved, replica.record()) ? 1 << index : 0;
+            boolean isCounted = replica.isReady() && (countsRepairedAnswers || !replica.dependsOnRepair());
+            missingMask |= isCounted && replicaModel.isNewer(saved, replica.record()) ? 1 << index : 0;
         }
         TablePhase phase = state.tablePhase;
         return replicaModel.listQuorums(state.now, state.now, phase, phase).stream()
@@ -61,6 +64,11 @@ final class SafetyCheck {
         boolean isNewer = replicaModel.isNewer(other, saved);
         boolean isRetired =
                 !other.isMasterKey() && other.rank().generation() < saved.rank().generation();
+        if (scenario.has(Feature.LIAR_IN_REPAIR)) {
+            return isRetired && state.isSaved(other) && isEarlier(saved, other) && saved.isLive(other.date())
+                    ? Violation.RETIRED_KEY_WORKS
+                    : null;
+        }
         boolean keepsRetirements = !scenario.has(Feature.EVICTED_RETIREMENTS) || scenario.has(Feature.STRICT_EVICTION);
         boolean isBinding = keepsRetirements || saved.isLive(other.date());
         if (isRetired && (isNewer || (isBinding && state.isSaved(other) && isEarlier(saved, other)))) {

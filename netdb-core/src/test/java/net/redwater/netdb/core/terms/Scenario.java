@@ -35,6 +35,11 @@ final class Scenario {
         STRICT_RESUMPTION,
         /** Replicas repair their gaps, and hosts await wide saves. */
         REPAIR,
+        /**
+         * Honest replicas are removed beside a liar, each like a lost disk. Hosts then act on ordinary quorums, and only confirmed
+         * saves and confirmed reads are checked, while the save is live.
+         */
+        LIAR_IN_REPAIR,
         /** All losses of disks happen between calls, and the second one at once. That leaves room for one more call. */
         JOINT_LOSS,
         /** The wall clock of a replica may step forward and back. That has no effect while retention counts running time. */

@@ -124,7 +124,9 @@ final class Search {
     private @Nullable Violation findViolation(ModelState state, boolean checksProgress) {
         maxSaveCount = Math.max(maxSaveCount, Long.bitCount(state.savedCalls) - 1);
         Violation violation = safetyCheck.findViolation(state);
-        return violation == null && checksProgress && state.isIdle() ? progressCheck.findViolation(state) : violation;
+        // Liars and removed replicas together exceed the faults under which a publish must succeed.
+        boolean mustProgress = checksProgress && state.isIdle() && !model.scenario.has(Scenario.Feature.LIAR_IN_REPAIR);
+        return violation == null && mustProgress ? progressCheck.findViolation(state) : violation;
     }
 
     private List<Step> listAllSteps(ModelState state) {

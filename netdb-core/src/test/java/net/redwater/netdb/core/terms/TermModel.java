@@ -229,7 +229,7 @@ final class TermModel {
         List<Step> steps = new ArrayList<>();
         for (int index = 0; index < state.replicas.length; index++) {
             int replicaIndex = index;
-            if (!state.replicas[index].hasGap()) {
+            if (!state.replicas[index].hasGap() && !state.replicas[index].dependsOnRepair()) {
                 continue;
             }
             for (int sourceMask : listSubsets.apply(replicaModel.getSourceMask(state, index))) {
