@@ -227,10 +227,14 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 691: late lookups kept a captured key's seniors saturated (partly fixed)](691-late-proxies.md)
 - [Bug 740: three hostile seeds chose a new router's table for good (partly fixed)](740-minority-of-seeds.md)
 - [Bug 780: the replay filter drops a new store, and readers need a second attempt](780-replay-false-positives.md)
+- [Bug 830: silent and removed replicas together leave no read (open)](830-silent-and-removed-replicas.md)
 - [Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (open)](900-captured-late-proxies.md)
 - [Bug 920: a floodfill restarts with a smaller heap than its data needs (partly fixed)](920-reduced-heap.md)
 - [Bug 930: a source's later restore revoked a catch-up](930-later-restore-revokes-catch-up.md)
 - [Bug 940: honest floodfills with full stores failed audits](940-full-stores-failed-audits.md)
+- [Bug 960: a new delegation beside silent replicas stops the service (open)](960-narrow-claim-retires-keys.md)
+- [Bug 961: a repair beside a liar gave stale answers that were confirmed](961-confirmed-answers-after-a-repair.md)
+- [Bug 1000: a catch-up beside two liars gives stale answers that are confirmed (open)](1000-catch-up-beside-liars.md)
 - [Bug 1121: retried publishes keep processors full after a surge (open)](1121-publish-backlog.md)
 - [Bug 1122: a restart under load does not recover beside a slow host (open)](1122-restart-with-a-slow-host.md)
 - [Bug 1123: a floodfill that restarted more than once per retention deleted nothing](1123-restarts-delete-nothing.md)

@@ -31,7 +31,7 @@ public record ProxyAnswer(int windowMillis, List<byte[]> merklePath, List<Attest
                     - 2
                     - MerkleTree.MAX_DEPTH * MerkleTree.NODE_BYTES
                     - SignedRecord.MAX_BYTES)
-            / Attestation.BYTES;
+            / (Attestation.BYTES + DirectoryReply.Answer.REPAIRED_PREFIX_BYTES);
 
     /** Parses {@code attachment}, or throws {@code MalformedMessageException}. */
     public static ProxyAnswer decode(byte[] attachment) {

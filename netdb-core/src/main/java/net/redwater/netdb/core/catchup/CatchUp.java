@@ -157,7 +157,7 @@ final class CatchUp {
     }
 
     /**
-     * Returns whether {@code gap} permits acknowledging {@code record} to its publisher (T9). A lost fence outlasts the lost records, and
+     * Returns whether {@code gap} permits acknowledging {@code record} to its publisher without a repair (T9). A lost fence outlasts the lost records, and
      * until then only a term that was claimed after the gap opened is known to exceed it.
      */
     boolean mayAcknowledge(Gap gap, RoutingKey routingKey, SignedRecord record) {
@@ -165,7 +165,6 @@ final class CatchUp {
             return isKeyRecovered(gap, routingKey, record);
         }
         return clock.getMonotonicMillis() >= getExpiryMillis(gap, parameters.getFenceRetentionMillis())
-                || isRepairTerm(gap, record.getHeader())
                 || (hasRetentionPassed(gap, RecordType.SERVICE)
                         && TermRules.isClaimedAfterGap(record.getHeader().rank(), computeMaxClockTerm(gap)))
                 || isKeyRecovered(gap, routingKey, null);
@@ -176,7 +175,8 @@ final class CatchUp {
         return record != null && !record.isClaim() && isRepairTerm(gap, record.getHeader());
     }
 
-    private boolean isRepairTerm(Gap gap, RecordHeader header) {
+    /** Returns whether {@code gap} has had a repair read, and {@code header} is of a fresh term (T11). */
+    boolean isRepairTerm(Gap gap, RecordHeader header) {
         return gap.isRepairable()
                 && header.type() == RecordType.SERVICE
                 && TermRules.isRepairTerm(header.rank(), header.publishTimeMillis(), computeMaxClockTerm(gap))

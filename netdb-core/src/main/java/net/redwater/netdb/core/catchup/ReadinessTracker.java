@@ -93,9 +93,18 @@ public final class ReadinessTracker {
      *
      * @param groupMask the groups of a key in which an answer counts; 0 means NOT_READY
      * @param servicesOnly whether it counts only if the key is a service's, which a routing key does not show
+     * @param repaired whether it counts only by a repair read, which tolerates no liar (T11)
      */
-    public record Readiness(int groupMask, boolean servicesOnly) {
-        static final Readiness NONE = new Readiness(0, false);
+    public record Readiness(int groupMask, boolean servicesOnly, boolean repaired) {
+        static final Readiness NONE = new Readiness(0, false, false);
+    }
+
+    /** Whether a publisher's store is acknowledged. */
+    public enum Acknowledgment {
+        REFUSED,
+        /** Only a repair read permits it (T11). */
+        REPAIRED,
+        ADMITTED
     }
 
     public ReadinessTracker(
@@ -168,11 +177,15 @@ public final class ReadinessTracker {
         KeyRegion key = KeyRegion.of(routingKey);
         int groupMask = Coverage.getGroupMask(coverage.ranges(), key);
         int routerGapMask = 0;
+        boolean isRepaired = false;
         for (Gap gap : state.gaps) {
             if ((groupMask & gap.groupMask()) != 0
                     && gap.region().intersects(key)
-                    && !catchUp.isRepairedBy(gap, shownRecord)
                     && !catchUp.isKeyRecovered(gap, routingKey, record)) {
+                if (catchUp.isRepairedBy(gap, shownRecord)) {
+                    isRepaired |= !catchUp.hasRetentionPassed(gap, RecordType.SERVICE);
+                    continue;
+                }
                 if (record == null && catchUp.hasRetentionPassed(gap, RecordType.SERVICE)) {
                     routerGapMask |= catchUp.hasRetentionPassed(gap, RecordType.ROUTER) ? 0 : gap.groupMask();
                 } else {
@@ -181,7 +194,7 @@ public final class ReadinessTracker {
                 catchUp.expediteSessions(gap);
             }
         }
-        return new Readiness(groupMask, (groupMask & routerGapMask) != 0);
+        return new Readiness(groupMask, (groupMask & routerGapMask) != 0, isRepaired);
     }
 
     /** Returns whether a current replica of {@code routingKey} may hold a version that an unproven rollback has removed here. */
@@ -195,23 +208,31 @@ public final class ReadinessTracker {
      * Takes note that a publisher has stored {@code record}, and returns whether to acknowledge it. A service's
      * version must wait for the catch-up, which may show a higher one. Before a gap for a new table starts, the old table shows that.
      */
-    public boolean admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
+    public Acknowledgment admitAcknowledgment(RoutingKey routingKey, SignedRecord record) {
         KeyRegion key = KeyRegion.of(routingKey);
         boolean needsCatchUp =
                 !CatchUpRules.mayAcknowledgeInGap(record.getHeader()) || catchUp.mayClockVersionsHaveFallen();
         boolean isAdmitted = !needsCatchUp || isDiskUsable();
+        boolean isRepaired = false;
         for (Gap gap : state.gaps) {
             if (gap.region().intersects(key)) {
                 catchUp.recordPublish(routingKey);
                 if (needsCatchUp
                         && gap.startMillis() <= getMinGapStartMillis()
                         && !catchUp.mayAcknowledge(gap, routingKey, record)) {
-                    isAdmitted = false;
-                    catchUp.expediteSessions(gap);
+                    if (catchUp.isRepairTerm(gap, record.getHeader())) {
+                        isRepaired = true;
+                    } else {
+                        isAdmitted = false;
+                        catchUp.expediteSessions(gap);
+                    }
                 }
             }
         }
-        return isAdmitted;
+        if (!isAdmitted) {
+            return Acknowledgment.REFUSED;
+        }
+        return isRepaired ? Acknowledgment.REPAIRED : Acknowledgment.ADMITTED;
     }
 
     public Coverage getCoverage() {

@@ -28,7 +28,7 @@ final class ReadTally {
         READ,
         /** It also shares an honest senior with every confirmed save. */
         SENIOR_READ,
-        /** It shares an honest member of each group with every confirmed save, but lacks the witnesses or a current table. */
+        /** It has the quorums of both groups, or the confirmed ones but needs a repaired replica or an outdated table. */
         BOTH_GROUPS_READ,
         CONFIRMED_READ
     }
@@ -108,7 +108,11 @@ final class ReadTally {
             return Strength.NONE;
         }
         if (QuorumPolicy.isConfirmedRead(groups, isCounted)) {
-            return context.membership().isReady() ? Strength.CONFIRMED_READ : Strength.BOTH_GROUPS_READ;
+            boolean needsRepairedReplica =
+                    !QuorumPolicy.isConfirmedRead(groups, isCounted.and(member -> !replies.isRepaired(member)));
+            return context.membership().isReady() && !needsRepairedReplica
+                    ? Strength.CONFIRMED_READ
+                    : Strength.BOTH_GROUPS_READ;
         }
         if (QuorumPolicy.getGroupReadQuorum(groups.senior()).isMet(isCounted)) {
             boolean closestAnswered =

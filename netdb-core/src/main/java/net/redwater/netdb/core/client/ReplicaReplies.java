@@ -61,6 +61,13 @@ final class ReplicaReplies {
         return findReply(replica) instanceof DirectoryReply.Busy;
     }
 
+    /** Returns whether the answer or acknowledgment of {@code replica} depends on a repair, and so confirms nothing (T11). */
+    boolean isRepaired(Contact replica) {
+        DirectoryReply reply = findReply(replica);
+        return (reply instanceof DirectoryReply.Answer answer && answer.repaired())
+                || (reply instanceof DirectoryReply.Stored stored && stored.repaired());
+    }
+
     /** Returns whether {@code replica} has stated that the key is hot, in an answer or in a refusal (O4). */
     boolean isReferring(Contact replica) {
         return isSheddingKey(replica)

@@ -313,7 +313,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
 
         // Weaker quorums wait for more tunnels, so that no hostile last relay can choose the replicas (R6).
         boolean sufficient = switch (strength) {
-            case CONFIRMED_SAVE -> true;
+            case CONFIRMED_SAVE, REPAIRED_SAVE -> true;
             case CLOSEST_SAVE -> scheduler.hasSecondTunnelResponded();
             case SAVE -> scheduler.haveAllTunnelsResponded() && !tally.isClosestGroupBusy();
             // A later call has kept this version from being dated again, so its save ends this store too.
@@ -369,7 +369,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         Optional<OperationResult> busyResult = tally.isClosestGroupBusy() ? findBusyResult() : Optional.empty();
         return switch (strength) {
             case CONFIRMED_SAVE -> new OperationResult.Saved(storedRecord, true);
-            case CLOSEST_SAVE -> new OperationResult.Saved(storedRecord, false);
+            case REPAIRED_SAVE, CLOSEST_SAVE -> new OperationResult.Saved(storedRecord, false);
             case SAVE -> busyResult.orElse(new OperationResult.Saved(storedRecord, false));
             case NARROW_SAVE ->
                 findBusyResult()

@@ -34,6 +34,8 @@ final class WriteTally {
         SAVE,
         /** It also withstands the liars that the closest group tolerates. */
         CLOSEST_SAVE,
+        /** It has the quorums of a confirmed save, but only with repaired replicas (T11). */
+        REPAIRED_SAVE,
         CONFIRMED_SAVE
     }
 
@@ -81,7 +83,9 @@ final class WriteTally {
         List<Quorum> confirmedQuorums = getQuorums(
                 record.isClaim() ? QuorumPolicy::getConfirmedClaimQuorums : QuorumPolicy::getConfirmedSaveQuorums);
         if (Quorum.areMet(confirmedQuorums, confirmed)) {
-            return Strength.CONFIRMED_SAVE;
+            return Quorum.areMet(confirmedQuorums, confirmed.and(member -> !replies.isRepaired(member)))
+                    ? Strength.CONFIRMED_SAVE
+                    : Strength.REPAIRED_SAVE;
         }
         if (Quorum.areMet(getQuorums(QuorumPolicy::getSaveQuorums), confirmed)) {
             if (isNarrow) {

@@ -42,6 +42,7 @@ public sealed interface DirectoryReply {
      * @param timeMillis the replica's wall time, which the constructor truncates to seconds modulo 24 days
      * @param newHotKeys the keys that have become hot since some routers last polled; an attestation has none
      * @param provisional whether the replica counts a restarted disk without having heard all other replicas; never in an attestation
+     * @param repaired whether the replica is ready only by a repair (T11), so that the answer confirms nothing
      */
     record Answer(
             VersionStamp stamp,
@@ -50,16 +51,23 @@ public sealed interface DirectoryReply {
             Referral referral,
             long timeMillis,
             HotKeyList newHotKeys,
-            boolean provisional)
+            boolean provisional,
+            boolean repaired)
             implements DirectoryReply {
         /** A flag, the mask and the time. With 3 bytes, the 7 answers to a lookup of a missing key still fit a small cell. */
         public static final int HEADER_BYTES = 3;
+
+        /** The prefix of a repaired answer. */
+        public static final int REPAIRED_PREFIX_BYTES = 1;
 
         /** Clear in an answer for services only. Its group mask is not 0, so its first byte still exceeds every other reply's code. */
         private static final int ALL_TYPES_FLAG = 0x80;
 
         /** Precedes a provisional answer. */
         private static final int PROVISIONAL_CODE = 7;
+
+        /** Precedes the header of a repaired answer, also in an attestation. */
+        private static final int REPAIRED_CODE = 8;
 
         private static final int TIME_BITS = 21;
         private static final long TIME_PERIOD_MILLIS = 1000L << TIME_BITS;
@@ -72,7 +80,7 @@ public sealed interface DirectoryReply {
         }
 
         public Answer(VersionStamp stamp, int groupMask, Referral referral, long timeMillis) {
-            this(stamp, groupMask, false, referral, timeMillis, HotKeyList.EMPTY, false);
+            this(stamp, groupMask, false, referral, timeMillis, HotKeyList.EMPTY, false, false);
         }
 
         /** Creates an answer that counts in both groups. */
@@ -83,7 +91,9 @@ public sealed interface DirectoryReply {
         /** Reads what {@link #writeFixedSize} wrote. */
         public static Answer readFixedSize(ByteReader reader) {
             int code = reader.readU8();
-            ByteWriter fields = new ByteWriter().writeU16(reader.readU16());
+            ByteWriter fields = new ByteWriter()
+                    .writeBytes(
+                            reader.readBytes(HEADER_BYTES - 1 + (code == REPAIRED_CODE ? REPAIRED_PREFIX_BYTES : 0)));
             VersionStamp.read(reader).write(fields);
             return read(
                     code,
@@ -91,7 +101,9 @@ public sealed interface DirectoryReply {
                             fields.writeBytes(reader.readBytes(Referral.BYTES)).toByteArray()));
         }
 
-        private static Answer read(int code, ByteReader reader) {
+        private static Answer read(int firstByte, ByteReader reader) {
+            boolean isRepaired = firstByte == REPAIRED_CODE;
+            int code = isRepaired ? reader.readU8() : firstByte;
             if (code << Short.SIZE >> TIME_BITS == 0) {
                 throw new MalformedMessageException("unknown reply code " + code);
             }
@@ -105,7 +117,8 @@ public sealed interface DirectoryReply {
                             : Referral.NONE,
                     header * 1000L,
                     HotKeyList.readRemaining(reader, HotKeyList.MAX_NEW_KEY_COUNT),
-                    false);
+                    false,
+                    isRepaired);
         }
 
         /** Returns whether the replica's clock showed a time from {@code startMillis} to {@code endMillis}, give or take {@code skewMillis}. */
@@ -127,11 +140,12 @@ public sealed interface DirectoryReply {
         }
 
         public Answer withNewHotKeys(HotKeyList keys) {
-            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys, provisional);
+            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, keys, provisional, repaired);
         }
 
         public Answer withProvisional(boolean isProvisional) {
-            return new Answer(stamp, groupMask, servicesOnly, referral, timeMillis, newHotKeys, isProvisional);
+            return new Answer(
+                    stamp, groupMask, servicesOnly, referral, timeMillis, newHotKeys, isProvisional, repaired);
         }
 
         /** Writes the fields that an attestation signs, also those that {@link #encode} omits. */
@@ -142,6 +156,9 @@ public sealed interface DirectoryReply {
 
         private ByteWriter writeHeader(ByteWriter writer) {
             int header = groupMask << TIME_BITS | (int) (timeMillis / 1000);
+            if (repaired) {
+                writer.writeU8(REPAIRED_CODE);
+            }
             return writer.writeU8((servicesOnly ? 0 : ALL_TYPES_FLAG) | header >> Short.SIZE)
                     .writeU16(header & 0xffff);
         }
@@ -167,29 +184,35 @@ public sealed interface DirectoryReply {
      * @param afterCatchUp whether a peer's catch-up may have read the replica within {@link StoreQuery#SLOW_ATTEMPT_MILLIS}
      * @param shownStamp in a grant, that of the record with which the replica would answer a lookup
      * @param provisional in a grant, as in that answer
+     * @param repaired whether only a repair (T11) permits this acknowledgment, so that it confirms nothing
      */
-    record Stored(boolean afterCatchUp, VersionStamp shownStamp, boolean provisional) implements DirectoryReply {
+    record Stored(boolean afterCatchUp, VersionStamp shownStamp, boolean provisional, boolean repaired)
+            implements DirectoryReply {
         private static final int CODE = 3;
         private static final int AFTER_CATCH_UP_FLAG = 1;
         private static final int PROVISIONAL_FLAG = 2;
+        private static final int REPAIRED_FLAG = 4;
 
         public Stored(boolean afterCatchUp) {
-            this(afterCatchUp, VersionStamp.NONE, false);
+            this(afterCatchUp, VersionStamp.NONE, false, false);
         }
 
         private static Stored read(ByteReader reader) {
-            int flags = reader.readBoundedU8("flags", AFTER_CATCH_UP_FLAG | PROVISIONAL_FLAG);
+            int flags = reader.readBoundedU8("flags", AFTER_CATCH_UP_FLAG | PROVISIONAL_FLAG | REPAIRED_FLAG);
             return new Stored(
                     (flags & AFTER_CATCH_UP_FLAG) != 0,
                     reader.getRemaining() == 0 ? VersionStamp.NONE : VersionStamp.read(reader),
-                    (flags & PROVISIONAL_FLAG) != 0);
+                    (flags & PROVISIONAL_FLAG) != 0,
+                    (flags & REPAIRED_FLAG) != 0);
         }
 
         @Override
         public byte[] encode() {
             ByteWriter writer = new ByteWriter(2)
                     .writeU8(CODE)
-                    .writeU8((afterCatchUp ? AFTER_CATCH_UP_FLAG : 0) | (provisional ? PROVISIONAL_FLAG : 0));
+                    .writeU8((afterCatchUp ? AFTER_CATCH_UP_FLAG : 0)
+                            | (provisional ? PROVISIONAL_FLAG : 0)
+                            | (repaired ? REPAIRED_FLAG : 0));
             if (!shownStamp.equals(VersionStamp.NONE)) {
                 shownStamp.write(writer);
             }

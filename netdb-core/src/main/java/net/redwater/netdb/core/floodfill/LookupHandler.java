@@ -138,7 +138,8 @@ final class LookupHandler {
                         referral,
                         clock.getWallTimeMillis(),
                         HotKeyList.EMPTY,
-                        false)),
+                        false,
+                        readiness.repaired())),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 }

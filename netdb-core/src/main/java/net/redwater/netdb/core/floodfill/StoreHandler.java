@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.catchup.Placement;
 import net.redwater.netdb.core.catchup.ReadinessTracker;
+import net.redwater.netdb.core.catchup.ReadinessTracker.Acknowledgment;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.ProofOfWork;
 import net.redwater.netdb.core.directory.StoreQuery;
@@ -289,15 +290,25 @@ final class StoreHandler implements RequestHandler {
                     () -> waiter.request.reply(
                             new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(), conflict.getBytes()));
         } else if (!waiter.fromPublisher) {
-            sendAcknowledgment(waiter);
-        } else if (readinessTracker.admitAcknowledgment(query.routingKey(), Objects.requireNonNull(record))) {
-            announcer.runAfterAnnouncement(
-                    new StampedKey(query.routingKey(), query.stamp()),
-                    () -> waiter.span.resume(Wait.COUNTER_ANNOUNCEMENT, () -> sendAcknowledgment(waiter)));
+            sendAcknowledgment(waiter, false);
         } else {
-            waiter.request.refuse(new DirectoryReply.NotReady().encode());
+            answerPublisher(waiter, Objects.requireNonNull(record));
         }
         return true;
+    }
+
+    private void answerPublisher(Waiter waiter, SignedRecord record) {
+        StoreQuery query = waiter.query;
+        Acknowledgment acknowledgment = readinessTracker.admitAcknowledgment(query.routingKey(), record);
+        if (acknowledgment == Acknowledgment.REFUSED) {
+            waiter.request.refuse(new DirectoryReply.NotReady().encode());
+            return;
+        }
+        announcer.runAfterAnnouncement(
+                new StampedKey(query.routingKey(), query.stamp()),
+                () -> waiter.span.resume(
+                        Wait.COUNTER_ANNOUNCEMENT,
+                        () -> sendAcknowledgment(waiter, acknowledgment == Acknowledgment.REPAIRED)));
     }
 
     /**
@@ -327,11 +338,12 @@ final class StoreHandler implements RequestHandler {
     }
 
     /** A grant shows the record. Any record that this replica has acknowledged was durable before the claim. */
-    private void sendAcknowledgment(Waiter waiter) {
+    private void sendAcknowledgment(Waiter waiter, boolean isRepaired) {
         StoreQuery query = waiter.query;
         boolean afterCatchUp = readinessTracker.mayHaveServedCatchUp();
         if (!waiter.fromPublisher || !query.isClaim()) {
-            waiter.request.reply(new DirectoryReply.Stored(afterCatchUp).encode(), null);
+            waiter.request.reply(
+                    new DirectoryReply.Stored(afterCatchUp, VersionStamp.NONE, false, isRepaired).encode(), null);
             return;
         }
         RoutingKey recordKey = query.getRecordKey();
@@ -339,7 +351,8 @@ final class StoreHandler implements RequestHandler {
                 retirements.selectRecord(recordKey, store.getRecords().get(recordKey));
         VersionStamp stamp = record == null ? VersionStamp.NONE : record.getStamp();
         waiter.request.reply(
-                new DirectoryReply.Stored(afterCatchUp, stamp, readinessTracker.isProvisional(recordKey)).encode(),
+                new DirectoryReply.Stored(afterCatchUp, stamp, readinessTracker.isProvisional(recordKey), isRepaired)
+                        .encode(),
                 record != null && stamp.isNewerThan(query.knownStamp()) ? record.getBytes() : null);
     }
 

@@ -93,7 +93,8 @@ class AttestationCodecTest {
                         new Referral(random.nextInt(Referral.MAX_PROXY_COUNT + 1), random.nextInt(101)),
                         random.nextLong(),
                         HotKeyList.EMPTY,
-                        false),
+                        false,
+                        random.nextBoolean()),
                 generateBytes(random, CryptoSuite.KEY_BYTES),
                 generateBytes(random, CryptoSuite.SIGNATURE_BYTES));
     }

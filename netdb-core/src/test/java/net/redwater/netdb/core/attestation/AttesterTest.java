@@ -7,6 +7,7 @@ import java.util.Map;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.directory.Referral;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.RecordKey;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.TestRecords;
@@ -72,6 +73,8 @@ class AttesterTest {
                 new DirectoryReply.Answer(ANSWER.stamp(), 2, ANSWER.referral(), TIME_MILLIS + 1000),
                 new DirectoryReply.Answer(VersionStamp.NONE, 2, ANSWER.referral(), TIME_MILLIS),
                 new DirectoryReply.Answer(ANSWER.stamp(), ReplicaGroups.ALL_GROUPS, ANSWER.referral(), TIME_MILLIS),
+                new DirectoryReply.Answer(
+                        ANSWER.stamp(), 2, false, ANSWER.referral(), TIME_MILLIS, HotKeyList.EMPTY, false, true),
                 new DirectoryReply.Answer(ANSWER.stamp(), 2, Referral.NONE, TIME_MILLIS))) {
             Attestation altered = new Attestation(answer, signed.publicKey(), signed.signature());
             assertThat(createAnswer(altered).verifyAnswers(crypto, NETWORK_ID, query, List.of(replica), wallMillis))

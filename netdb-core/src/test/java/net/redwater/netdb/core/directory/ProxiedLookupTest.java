@@ -16,8 +16,11 @@ import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
 import net.redwater.netdb.core.record.VersionStamp;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.wire.RequestType;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,20 @@ class ProxiedLookupTest extends ProxyTestBase {
         refuseLookups(replicas);
 
         assertFound(lookup(client), 1);
+    }
+
+    @Test
+    void attestationsOfRepairedReplicasConfirmNothing() {
+        SignedRecord record = ((OperationResult.Saved) fixture.publish(1)).record();
+        DirectoryReply.Answer answer = new DirectoryReply.Answer(
+                record.getStamp(), ReplicaGroups.ALL_GROUPS, false, referral, 0, HotKeyList.EMPTY, false, true);
+        fixture.getClosest().subList(0, 4).forEach(replica -> attestAnswer(replica, answer, record.getBytes()));
+        refuseLookups(replicas);
+
+        assertThat(lookup(client))
+                .isInstanceOfSatisfying(
+                        OperationResult.Found.class,
+                        found -> assertThat(found.confirmed()).isFalse());
     }
 
     @Test

@@ -15,6 +15,7 @@ import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Request;
 import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.membership.hotkey.HotKeyList;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -80,8 +81,12 @@ abstract class ProxyTestBase {
                             new DirectoryReply.Answer(
                                     answer.stamp(),
                                     answer.groupMask(),
+                                    false,
                                     answer.referral(),
-                                    replica.host.getEnvironment().clock().getWallTimeMillis())),
+                                    replica.host.getEnvironment().clock().getWallTimeMillis(),
+                                    HotKeyList.EMPTY,
+                                    false,
+                                    answer.repaired())),
                     answer.stamp().isNewerThan(query.knownStamp()) ? record : null);
         });
     }

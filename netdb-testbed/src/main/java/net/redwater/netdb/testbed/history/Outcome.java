@@ -33,7 +33,7 @@ public enum Outcome {
         this.status = status;
     }
 
-    static Outcome of(OperationResult result) {
+    public static Outcome of(OperationResult result) {
         return switch (result.getStatus()) {
             case SAVED -> ((OperationResult.Saved) result).confirmed() ? SAVED : SAVED_UNCONFIRMED;
             case FOUND -> ((OperationResult.Found) result).confirmed() ? FOUND : FOUND_UNCONFIRMED;

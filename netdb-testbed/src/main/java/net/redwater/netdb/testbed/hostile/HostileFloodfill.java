@@ -177,7 +177,7 @@ final class HostileFloodfill {
                     request,
                     honestHandler,
                     query.getRecordKey(),
-                    answer -> new DirectoryReply.Stored(false, answer.stamp(), false).encode());
+                    answer -> new DirectoryReply.Stored(false, answer.stamp(), false, false).encode());
         } else if (mode == MisbehaviorMode.FORGE && RequestType.of(request.getPayload()) == RequestType.STORE) {
             request.reply(
                     new DirectoryReply.Rejected(RejectionReason.ROLLED_BACK).encode(),

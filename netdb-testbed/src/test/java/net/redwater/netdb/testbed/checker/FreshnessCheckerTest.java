@@ -230,6 +230,16 @@ class FreshnessCheckerTest {
         assertThat(run.listFindings()).containsExactly(FindingKind.PROMISE_1);
     }
 
+    /** A repair beside a liar may give a stale answer, but no confirmed one (bug 961). */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 0"})
+    void rejectsAConfirmedStaleAnswerBesideALiarAfterTheHoldersAreRemoved(boolean isConfirmed, int expectedCount) {
+        run.addFault(HOSTILE, 0, SyntheticRun.NEVER, 7);
+        run.addFault(CRASHED, 20, SyntheticRun.NEVER, 0, 1, 2, 3, 4);
+        run.addLookup(300, createFound(oldVersion, isConfirmed));
+        assertThat(run.countFindings(FindingKind.CONFIRMED_READ)).isEqualTo(expectedCount);
+    }
+
     @Test
     void exemptsThreeSimultaneousDeparturesButNoConfirmedStaleAnswer() {
         run.addFault(CRASHED, 20, SyntheticRun.NEVER, 0, 1, 2);

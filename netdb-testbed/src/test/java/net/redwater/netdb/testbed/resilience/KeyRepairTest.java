@@ -4,11 +4,8 @@ import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFo
 import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.hosting.PublicationListener;
@@ -16,8 +13,6 @@ import net.redwater.netdb.core.record.HostRole;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
-import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
-import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,20 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A key loses replicas that make a save, and keeps 5 or 6 seats. Only a fresh term of a valid key closes its gap (T10, T11). */
-class KeyRepairTest {
-    private static final long REMOVAL_TIMEOUT_MILLIS = 180_000;
-
-    /** From a removal: two skews, the margin, the window of the early publish, and two calls. A gap would last for 13 minutes. */
-    private static final long REPAIR_MILLIS = 250_000;
-
-    private final SimulatedNetwork network =
-            SimulatedNetwork.builder().floodfillCount(48).start();
-    private final ServiceIdentity service = network.createService();
-    private final SimulatedRouter host = network.getRouter(48);
-    private final SimulatedRouter otherHost = network.getRouter(49);
-    private final SimulatedRouter reader = network.getRouter(50);
-    private final Set<SimulatedRouter> survivors = new LinkedHashSet<>();
-    private final Set<SimulatedRouter> lostReplicas = new LinkedHashSet<>();
+class KeyRepairTest extends KeyLossTestBase {
     private final List<OperationResult> results = new ArrayList<>();
 
     @BeforeEach
@@ -54,7 +36,7 @@ class KeyRepairTest {
                 survivors.add(replica);
             }
         }
-        seats.stream().filter(replica -> !survivors.contains(replica)).forEach(lostReplicas::add);
+        loseAllButSurvivors();
     }
 
     /** A standby looks its key up before each publish, which fails while the key has no read. */
@@ -186,40 +168,6 @@ class KeyRepairTest {
                 .anyMatch(result -> result.getServedRecord() != null);
     }
 
-    /** Of the 5 surviving seats, 4 miss a confirmed save, and the fifth confirms and discards it. */
-    @Test
-    @KnownIssue(bug = "961", failure = "record of the retired key")
-    void oneLiarAmongTheSurvivorsLetsNoRetiredKeyRepair() {
-        ServiceIdentity retiredKey = delegateKey();
-        assertSaved(otherHost, retiredKey, network.createRecord());
-        network.advanceTime(2000);
-        List<SimulatedRouter> seniors = network.getSeniorReplicas(service.address());
-        List<SimulatedRouter> closest = network.getClosestReplicas(service.address());
-        List<SimulatedRouter> missingReplicas = new ArrayList<>(seniors.subList(6, 8));
-        closest.stream().filter(replica -> !seniors.contains(replica)).limit(3).forEach(missingReplicas::add);
-        SimulatedRouter liar = missingReplicas.remove(4);
-        lostReplicas.addAll(survivors);
-        lostReplicas.removeAll(missingReplicas);
-        lostReplicas.remove(liar);
-        liar.getMisbehavior().setFloodfillMode(MisbehaviorMode.ACK_AND_DROP);
-        network.partitionRouters(missingReplicas);
-        assertThat(host.publish(delegateKey(), network.createRecord()))
-                .isInstanceOfSatisfying(
-                        OperationResult.Saved.class,
-                        saved -> assertThat(saved.confirmed()).isTrue());
-        lostReplicas.forEach(SimulatedRouter::crash);
-        // The last relay repeats the store for replicas that have not confirmed it.
-        network.advanceTime(10_000);
-        network.removePartitions();
-        liar.getMisbehavior().setFloodfillMode(null);
-        removeLostReplicas();
-        network.advanceTime(REPAIR_MILLIS);
-
-        assertThat(otherHost.publish(retiredKey, network.createRecord()).getServedRecord())
-                .as("record of the retired key")
-                .isNull();
-    }
-
     private void hostService(ServiceIdentity key, ServiceRecord body, HostRole role) {
         host.getPublisher(key).hostService(body, role, ReaderPolicy.KEEP_RESTRICTION, new PublicationListener() {
             @Override
@@ -227,26 +175,6 @@ class KeyRepairTest {
                 results.add(result);
             }
         });
-    }
-
-    private void removeLostReplicas() {
-        lostReplicas.forEach(SimulatedRouter::crash);
-        network.runUntil(
-                () -> network.getRouters().stream()
-                        .filter(router -> !lostReplicas.contains(router))
-                        .allMatch(
-                                router -> network
-                                        .resolveContacts(router.getNode()
-                                                .getReplicas(service.address().getKey())
-                                                .getMembers())
-                                        .stream()
-                                        .noneMatch(lostReplicas::contains)),
-                REMOVAL_TIMEOUT_MILLIS);
-    }
-
-    private ServiceIdentity delegateKey() {
-        Instant now = Instant.ofEpochMilli(network.getTimeMillis());
-        return service.delegate(network.getCrypto(), now, now.plusSeconds(86_400));
     }
 
     private ServiceRecord createPrivateRecord() {

@@ -1,0 +1,142 @@
+package net.redwater.netdb.testbed.resilience;
+
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertFound;
+import static net.redwater.netdb.testbed.resilience.DirectoryAssertions.assertSaved;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.RecordType;
+import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.ServiceRecord;
+import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.testbed.history.Outcome;
+import net.redwater.netdb.testbed.hostile.MisbehaviorMode;
+import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Which results are confirmed after the holders of a save have been removed. */
+class RemovedHoldersTest extends KeyLossTestBase {
+    /** Of the 7 surviving seats, which make no read, 4 miss a confirmed save, and the others confirm and discard it (bug 961). */
+    @Test
+    // A liar's own reconciliation may copy the save before its holders crash. The retired key is then rejected.
+    @FailureRate(runCount = 6, maxFailureCount = 5, failure = "repair by the key")
+    void repairBesideLiarsConfirmsNothing() {
+        ServiceIdentity retiredKey = delegateKey();
+        assertSaved(otherHost, retiredKey, network.createRecord());
+        network.advanceTime(2000);
+        removeHoldersOfConfirmedSave(
+                delegateKey(),
+                List.of(
+                        listClosestJuniors().get(2),
+                        network.getSeniorReplicas(service.address()).get(0)));
+        network.advanceTime(REPAIR_MILLIS);
+
+        assertUnconfirmedRepair(retiredKey);
+
+        List<SimulatedRouter> successors =
+                network
+                        .resolveContacts(reader.getNode()
+                                .getReplicas(service.address().getKey())
+                                .getMembers())
+                        .stream()
+                        .filter(replica -> !survivors.contains(replica))
+                        .toList();
+        successors.forEach(SimulatedRouter::crash);
+        successors.get(0).eraseDisk();
+        successors.forEach(SimulatedRouter::start);
+        network.advanceTime(REPAIR_MILLIS);
+        assertUnconfirmedRepair(retiredKey);
+    }
+
+    @Test
+    void repairedKeyIsConfirmedOnceTheLostRecordsHaveExpired() {
+        assertSaved(host, service, network.createRecord());
+        survivors.addAll(network.getSeniorReplicas(service.address()).subList(0, 3));
+        loseAllButSurvivors();
+        removeLostReplicas();
+        network.advanceTime(REPAIR_MILLIS);
+        assertUnconfirmedRepair(service);
+
+        network.advanceTime(
+                network.getDefinition().parameters().getRetentionMillis(RecordType.SERVICE) - REPAIR_MILLIS + 10_000);
+
+        assertThat(Outcome.of(host.publish(service, network.createRecord()))).isEqualTo(Outcome.SAVED);
+        assertThat(Outcome.of(reader.lookup(service.address()))).isEqualTo(Outcome.FOUND);
+    }
+
+    /** Two liars in both groups and the 4 replicas that miss the save make a read, from which the successors catch up. */
+    @Test
+    @KnownIssue(bug = "1000", failure = "confirmed record")
+    void catchUpBesideTwoLiarsConfirmsNoStaleRecord() {
+        assertSaved(host, service, network.createRecord());
+        List<SimulatedRouter> liars =
+                network.getSeniorReplicas(service.address()).subList(0, 2);
+        assertThat(network.getClosestReplicas(service.address())).containsAll(liars);
+        SignedRecord savedRecord = removeHoldersOfConfirmedSave(service, liars);
+        network.advanceTime(10_000);
+
+        if (reader.lookup(service.address()) instanceof OperationResult.Found found && found.confirmed()) {
+            assertThat(found.record()).as("confirmed record").isEqualTo(savedRecord);
+        }
+    }
+
+    /** The silent and the removed replicas could hold a save, so the others make no read. */
+    @Test
+    @KnownIssue(bug = "830", failure = "lookup by")
+    void lookupSucceedsBesideTwoSilentAndTwoRemovedOfTheClosest() {
+        ServiceRecord body = network.createRecord();
+        assertSaved(host, service, body);
+        List<SimulatedRouter> juniors = listClosestJuniors();
+        juniors.subList(0, 2)
+                .forEach(replica -> replica.getMisbehavior().setFloodfillMode(MisbehaviorMode.EVASIVE_DROP));
+        lostReplicas.addAll(juniors.subList(2, 4));
+        lostReplicas.addAll(network.getSeniorReplicas(service.address()).subList(3, 8));
+        removeLostReplicas();
+        network.advanceTime(30_000);
+
+        assertFound(reader, service, body);
+    }
+
+    /** The holder's first call may only show it that gaps refuse its term. */
+    private void assertUnconfirmedRepair(ServiceIdentity key) {
+        ServiceRecord body = network.createRecord();
+        List<Outcome> outcomes = List.of(
+                Outcome.of(otherHost.publish(key, body)),
+                Outcome.of(otherHost.publish(key, body)),
+                Outcome.of(reader.lookup(service.address())));
+        assertThat(outcomes).as("confirmed results").noneMatch(Outcome::isConfirmed);
+        assertThat(outcomes).as("repair by the key").endsWith(Outcome.SAVED_UNCONFIRMED, Outcome.FOUND_UNCONFIRMED);
+    }
+
+    /** Saves a record that 2 replicas of each group miss and {@code liars} discard, and has all other replicas removed. */
+    private SignedRecord removeHoldersOfConfirmedSave(ServiceIdentity key, List<SimulatedRouter> liars) {
+        List<SimulatedRouter> missingReplicas =
+                new ArrayList<>(network.getSeniorReplicas(service.address()).subList(6, 8));
+        missingReplicas.addAll(listClosestJuniors().subList(0, 2));
+        survivors.addAll(missingReplicas);
+        survivors.addAll(liars);
+        loseAllButSurvivors();
+        liars.forEach(liar -> liar.getMisbehavior().setFloodfillMode(MisbehaviorMode.ACK_AND_DROP));
+        network.partitionRouters(missingReplicas);
+        OperationResult result = host.publish(key, network.createRecord());
+        assertThat(Outcome.of(result)).isEqualTo(Outcome.SAVED);
+        lostReplicas.forEach(SimulatedRouter::crash);
+        // The last relay repeats the store for replicas that have not confirmed it.
+        network.advanceTime(10_000);
+        network.removePartitions();
+        liars.forEach(liar -> liar.getMisbehavior().setFloodfillMode(null));
+        removeLostReplicas();
+        return ((OperationResult.Saved) result).record();
+    }
+
+    private List<SimulatedRouter> listClosestJuniors() {
+        List<SimulatedRouter> seniors = network.getSeniorReplicas(service.address());
+        return network.getClosestReplicas(service.address()).stream()
+                .filter(replica -> !seniors.contains(replica))
+                .toList();
+    }
+}
