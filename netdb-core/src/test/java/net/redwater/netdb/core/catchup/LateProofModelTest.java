@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import net.redwater.netdb.core.routing.Contact;
@@ -19,11 +20,20 @@ import org.junit.jupiter.api.Test;
 /**
  * All replicas of a key restart from backups that lack a save. Each gets the proof of its rollback at any time, catches up from any
  * subset of the others, and hears of their losses at any time. Once all proofs and notices have arrived, none may be ready.
+ * One may be restored a second time (bug 930). No message of a process arrives after one of its successor.
  */
 class LateProofModelTest {
     private static final ReplicaGroups GROUPS =
             ReplicationModel.Table.of("ABCD", "ABCD", "").groups();
     private static final int REPLICA_COUNT = GROUPS.closest().size();
+
+    /** The restart age of every source at a catch-up. That of the same process never falls. */
+    private static final long CATCH_UP_AGE_MILLIS = 1000;
+
+    /** {@code mayAffectCatchUp} gets a source's restart ages at the catch-up and in its notice. */
+    private record Rules(boolean revokes, boolean passesRevocationsOn, BiPredicate<Long, Long> mayAffectCatchUp) {
+        static final Rules ALL = new Rules(true, true, CatchUpRules::mayLossAffectCatchUp);
+    }
 
     private enum Phase {
         RESTARTED,
@@ -35,8 +45,20 @@ class LateProofModelTest {
     /**
      * @param sourceMask the peers that were ready for the catch-up after the loss, and of whose loss no notice has arrived
      * @param noticeMask the peers whose notices are on their way
+     * @param endedMask the peers whose processes have ended since that catch-up, before any notice
+     * @param isRestoredAgain whether this is the replica's second process
      */
-    private record Replica(Phase phase, int sourceMask, int noticeMask) {
+    private record Replica(Phase phase, int sourceMask, int noticeMask, int endedMask, boolean isRestoredAgain) {
+        static final Replica INITIAL = new Replica(Phase.RESTARTED, 0, 0, 0, false);
+
+        Replica enterPhase(Phase newPhase, int newSourceMask) {
+            return new Replica(newPhase, newSourceMask, 0, 0, isRestoredAgain);
+        }
+
+        Replica withMasks(int newSourceMask, int newNoticeMask, int newEndedMask) {
+            return new Replica(phase, newSourceMask, newNoticeMask, newEndedMask, isRestoredAgain);
+        }
+
         boolean isReady() {
             return phase == Phase.READY || phase == Phase.READY_AFTER_LOSS;
         }
@@ -48,19 +70,40 @@ class LateProofModelTest {
 
     @Test
     void noReplicaStaysReadyAfterAllProofs() {
-        assertThat(findFinalStates(true, true))
-                .containsExactly(Collections.nCopies(REPLICA_COUNT, new Replica(Phase.LOST, 0, 0)));
+        assertThat(findFinalStates(Rules.ALL, false))
+                .containsExactly(Collections.nCopies(REPLICA_COUNT, Replica.INITIAL.enterPhase(Phase.LOST, 0)));
     }
 
     @Test
     void replicaStaysReadyIfAProofRevokesNothing() {
-        assertThat(findFinalStates(false, false))
+        assertThat(findFinalStates(new Rules(false, false, Rules.ALL.mayAffectCatchUp), false))
                 .anyMatch(state -> state.stream().anyMatch(Replica::isReady));
     }
 
     @Test
     void replicaStaysReadyIfARevocationIsNotPassedOn() {
-        assertThat(findFinalStates(true, false))
+        assertThat(findFinalStates(new Rules(true, false, Rules.ALL.mayAffectCatchUp), false))
+                .anyMatch(state -> state.stream().anyMatch(Replica::isReady));
+    }
+
+    /** A process that ends without a proof is an undetectable rollback, whatever disk the next one has. */
+    @Test
+    void onlyASourceThatEndedWithoutAProofKeepsReplicasReady() {
+        assertThat(findFinalStates(Rules.ALL, true))
+                .filteredOn(state -> state.stream().anyMatch(Replica::isReady))
+                .allMatch(state -> state.stream().anyMatch(replica -> (replica.sourceMask & replica.endedMask) != 0))
+                .isNotEmpty();
+    }
+
+    @Test
+    void laterRestoreRevokesEveryCatchUpIfTheAgesAreIgnored() {
+        assertThat(findFinalStates(new Rules(true, true, (catchUpAge, lossAge) -> true), true))
+                .noneMatch(state -> state.stream().anyMatch(Replica::isReady));
+    }
+
+    @Test
+    void replicaStaysReadyIfANoticeOfTheSameAgeIsIgnored() {
+        assertThat(findFinalStates(new Rules(true, true, (catchUpAge, lossAge) -> lossAge > catchUpAge), false))
                 .anyMatch(state -> state.stream().anyMatch(Replica::isReady));
     }
 
@@ -77,8 +120,8 @@ class LateProofModelTest {
     }
 
     /** Returns the reachable states in which every replica is proven and no notice is on its way. */
-    private static List<List<Replica>> findFinalStates(boolean revokes, boolean passesRevocationsOn) {
-        List<Replica> initial = Collections.nCopies(REPLICA_COUNT, new Replica(Phase.RESTARTED, 0, 0));
+    private static List<List<Replica>> findFinalStates(Rules rules, boolean hasSecondRestore) {
+        List<Replica> initial = Collections.nCopies(REPLICA_COUNT, Replica.INITIAL);
         Set<List<Replica>> visited = new HashSet<>(Set.of(initial));
         Queue<List<Replica>> queue = new ArrayDeque<>(visited);
         while (!queue.isEmpty()) {
@@ -86,10 +129,14 @@ class LateProofModelTest {
             List<List<Replica>> successors = new ArrayList<>();
             for (int index = 0; index < REPLICA_COUNT; index++) {
                 if (!state.get(index).isProven()) {
-                    successors.add(loseDisk(state, index, revokes));
+                    successors.add(loseDisk(state, index, rules.revokes));
                 }
                 addCatchUps(successors, state, index);
-                addNotices(successors, state, index, passesRevocationsOn);
+                addNotices(successors, state, index, rules);
+            }
+            // The replicas are symmetric.
+            if (hasSecondRestore && state.get(0).isReady() && !state.get(0).isRestoredAgain) {
+                successors.add(restoreFirstReplica(state));
             }
             successors.stream().filter(visited::add).forEach(queue::add);
         }
@@ -102,22 +149,34 @@ class LateProofModelTest {
     private static List<Replica> loseDisk(List<Replica> state, int index, boolean notifiesPeers) {
         List<Replica> next = new ArrayList<>(state);
         next.replaceAll(peer -> notifiesPeers && peer.phase == Phase.READY_AFTER_LOSS
-                ? new Replica(peer.phase, peer.sourceMask, peer.noticeMask | 1 << index)
+                ? peer.withMasks(peer.sourceMask, peer.noticeMask | 1 << index, peer.endedMask)
                 : peer);
-        return replaceReplica(next, index, new Replica(Phase.LOST, 0, 0));
+        return replaceReplica(next, index, state.get(index).enterPhase(Phase.LOST, 0));
     }
 
-    private static void addNotices(
-            List<List<Replica>> successors, List<Replica> state, int index, boolean passesRevocationsOn) {
+    private static List<Replica> restoreFirstReplica(List<Replica> state) {
+        List<Replica> next = new ArrayList<>(state);
+        next.replaceAll(peer -> peer.phase == Phase.READY_AFTER_LOSS
+                ? peer.withMasks(peer.sourceMask, peer.noticeMask, ~peer.noticeMask & 1)
+                : peer);
+        return replaceReplica(next, 0, new Replica(Phase.RESTARTED, 0, 0, 0, true));
+    }
+
+    private static void addNotices(List<List<Replica>> successors, List<Replica> state, int index, Rules rules) {
         Replica replica = state.get(index);
         for (int mask = replica.noticeMask; mask != 0; mask &= mask - 1) {
             int otherPeers = ~Integer.lowestOneBit(mask);
-            Replica notified =
-                    new Replica(replica.phase, replica.sourceMask & otherPeers, replica.noticeMask & otherPeers);
+            // A higher age can only revoke more.
+            long lossAgeMillis = (replica.endedMask & ~otherPeers) == 0 ? CATCH_UP_AGE_MILLIS : 0;
+            boolean isAffected = rules.mayAffectCatchUp.test(CATCH_UP_AGE_MILLIS, lossAgeMillis);
+            Replica notified = replica.withMasks(
+                    replica.sourceMask & (isAffected ? otherPeers : -1),
+                    replica.noticeMask & otherPeers,
+                    replica.endedMask);
             successors.add(
-                    CatchUpRules.outlastsLossOfSource(GROUPS, toPredicate(notified.sourceMask))
+                    !isAffected || CatchUpRules.outlastsLossOfSource(GROUPS, toPredicate(notified.sourceMask))
                             ? replaceReplica(state, index, notified)
-                            : loseDisk(state, index, passesRevocationsOn));
+                            : loseDisk(state, index, rules.passesRevocationsOn));
         }
     }
 
@@ -131,8 +190,8 @@ class LateProofModelTest {
                         state,
                         index,
                         replica.isProven()
-                                ? new Replica(Phase.READY_AFTER_LOSS, readyMask, 0)
-                                : new Replica(Phase.READY, 0, 0)));
+                                ? replica.enterPhase(Phase.READY_AFTER_LOSS, readyMask)
+                                : replica.enterPhase(Phase.READY, 0)));
             }
         }
     }
