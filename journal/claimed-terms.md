@@ -25,7 +25,7 @@ L is the service lifetime, 11 minutes by default, and S the maximum clock skew, 
 | T8 Placement | Records go to the epochs of R3. A claim goes to each epoch from **one fence retention before its date** to L + S after it, and needs its quorum in each. | |
 | T9 Catch-up | A replica in a gap acknowledges no header, as today for services. A catch-up copies fences and **retirements** with their remaining retention, and its waits (R7, R8) cover grants. Time closes a gap for acknowledgments after the fence retention, and for fresh terms (T11) after the record's. | `isClaimedAfterGap` |
 | T10 Wide save | A **wide save** lacks at most 4 of the 16 seats, where a member of both groups has two, or at most one senior. Every confirmed save is wide. A claim needs one if its generation exceeds the newest record's. A record with a generation or a restriction is `SAVED` only by one, unless its term has had one under that routing key. | `isWide`, `needsWideSave` |
-| T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas that meet every wide save, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready while it shows a *record* of such a term. So the owner repairs a key with an ordinary claim and store. | `isRepairRead`, `isRepairTerm` |
+| T11 Repair | A replica in a gap is **repairable** once it has copied from ready replicas that meet every wide save, after the waits of T9. It then applies T3 to **fresh** terms: those whose number exceeds every clock at the gap's opening. It is ready while it shows a *record* of such a term. So the owner repairs a key with an ordinary claim and store. Such a replica [confirms no result](bugs/961-confirmed-answers-after-a-repair.md) until the retention has passed. | `isRepairRead`, `isRepairTerm` |
 | T12 Versions | Version v of formats 1 and 2 has the rank (v >> 21, 0, 0, v) from 2^48, and else (0, 0, 0, v). A sequence is the clock in units of 2^-21 s, or the previous one plus 1. The API reports it as `version`. | `convertVersion`, `chooseSequence` |
 
 T1 to T3 replace R1 for services, T4 to T6 most of R16, and T9 to T11 extend R7. The order of term numbers is safe with any clocks. Clocks matter for the lease, the resumption and a fresh term.
@@ -329,7 +329,7 @@ A claim and its store are an atomic read-modify-write, on which [rule T13](activ
 - Clock errors and shared steps, the rewind, and changed lifetimes. The margins of S in T7 and T11 are derived by hand: a claim may be dated S ahead, a resumption needs S, and the next publisher may be S behind.
 - A catch-up that counts kept disks, provisional answers, R15 and the timing of R8. `ReplicationModelTest` has them for one version; a fence must be copied by the same rules. A restored replica is modeled as an empty one.
 - The delay and failure of retirement offers, which are assumed to arrive within a tick; the retained flag's inheritance; time closing a gap whose retirements are lost; lookups in such a gap after 13 minutes.
-- Liars together with lost disks, and liars in a catch-up. A forged claim is one that the host ignores; the model has no signatures.
+- Liars together with lost disks, except for the confirmed results after a repair, and liars that make a read ([bug 1000](bugs/1000-catch-up-beside-liars.md)). A forged claim is one that the host ignores; the model has no signatures.
 - Clients' version memory, proxies, `BUSY`, the encoding of readers, and several calls in progress on one router.
 - A process that is resumed twice from one memory snapshot, which has the same term twice.
 - Progress while hosts compete, and the number of datagrams.

@@ -88,7 +88,7 @@ A window that shrinks with the share of the table that was lost would repair the
 - A service whose renewal is due in the 4 to 5 minutes without a read still lapses, and returns with the repair.
 - Keys without a record stay unanswered for the retention, since nobody repairs them.
 - Peers see only the gap's region, so a repaired replica is no source for a later successor.
-- A repair read tolerates no liar. It takes the loss of every honest holder to use that.
+- A repair read tolerates no liar. It takes the loss of every honest holder to use that, and a repaired replica confirms no result.
 
 ## Independent check
 
@@ -111,14 +111,11 @@ Times count from the loss; the removal comes at 80 to 90 s.
 | A removal of a client, or the master key's withdrawal, during the gap | It repairs the key after 131 to 147 s, and holds after the return |
 | A waiting standby is the only host, or the host registers a new delegation during the gap | No repair: both need a lookup first |
 
-The simulator shows two regressions against `604155f5`, which passes both of their tests. Both follow from the rules, and are open.
+The simulator showed two regressions against `604155f5`. Both followed from the rules.
 
-- **Bug 960.** A claim that lacks a wide save is still a retirement on the replicas that granted it. So the new delegation cannot publish and the earlier one is refused: beside silent replicas, the renewal of a key
-  stops the service. The call said only "too few replicas answered", and now names the cause. Signing after such a claim is the rejected option above.
-- **Bug 961.** One liar suffices to let a retired key repair: 4 seats miss a confirmed save, the liar discards it, and the honest holders are removed. The retired key's save is then confirmed.
-  That needs 11 faulty seats, so promise 1 does not apply. But the precondition of confirmed answers allowed any number of replicas to be cut off, and has been corrected.
-  A repair read that outvotes the 4 seats of the tolerated liars would have 9 seats, and repair nothing. `REPAIR_AND_LIAR` has no lost disks, so it opens no gap and checks only T10.
-  A fix that keeps the former promise, not built: a replica that is ready only by a repair says so in its replies, and results that need it are unconfirmed until its gap closes.
+- [Bug 960](bugs/960-narrow-claim-retires-keys.md) is open. A claim that lacks a wide save is still a retirement on the replicas that granted it, so beside silent replicas the renewal of a key stops the service.
+  The call said only "too few replicas answered", and now names the cause.
+- [Bug 961](bugs/961-confirmed-answers-after-a-repair.md) is fixed. One liar suffices to let a retired key repair, and the results were confirmed. `REPAIR_AND_LIAR` has no lost disks, so it had opened no gap.
 
 `QuorumPolicyTest` now enumerates all sets of replicas, in every overlap of the groups and in networks of 3 to 7. Each repair read meets each wide save, and the faults that the guarantees tolerate leave a wide save.
 Beyond those, networks of up to 6 floodfills need no further replica, and those of 7 and 8 need one more than for an ordinary save.

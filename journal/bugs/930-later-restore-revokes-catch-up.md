@@ -25,6 +25,8 @@ A process ID would be exact, but adds 8 bytes to every `RECONCILE`.
 A source that counted only as a kept disk, and restarts again before its first write and its proof, is no longer discounted.
 
 **Test.** `LateRollbackProofTest.successiveRestoresRevokeNoCatchUp` has up to 10 catch-ups per floodfill without the fix.
+`LateProofModelTest` restores one replica a second time. Replicas then stay ready only through a source that ended without a proof. It assumes that no message of a process arrives after one of its successor:
+a catch-up takes a source's age from its latest message, and a higher age of an earlier process would hide the loss.
 
 **Wrong guess.** The listing of only the gained keys was suspected too. Seed 170 failed without it, and a review found no version that it omits: it leaves out only what a complete session with the same process of the peer
-has listed, under the same clock, and a replica deletes a record only at the end of its retention.
+has listed, under the same clock, and a replica deletes a record only at the end of its retention. `ListingModelTest` now searches that for two keys, in 3,923 states, and finds a missed version without each of six rules.
