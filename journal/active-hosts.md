@@ -8,6 +8,7 @@ Three routers registered one key, each with its own entry point. All three liste
 
 A primary's record carries the live entry points of every other labelled host in the newest record that it has signed or was shown. It carries none if another key signed that record, or if
 it adds a reader to it. No carried entry point outlasts the record in which its own host gave it. A single publish and a withdrawal replace all hosts, and a standby carries only what its own record does.
+A standby's entry points are carried only by a host that has none ([bug 950](bugs/950-drained-primary-hides-standby.md)).
 
 No replica and no lookup changes. A [claim](claimed-terms.md) shows every earlier save and fences every later one of a lower term, so each record descends from all saved ones below it. A holder that is
 deposed sends only entry points of its own last record, which keeps T6.
@@ -84,7 +85,6 @@ After an upgrade from `604155f5`, a host's update did not carry its own earlier 
 
 ## What remains
 
-- Bug 950: a primary without entry points replaces a standby's record like any primary, and the standby then waits behind the empty record. Carrying unlabelled hosts in that case would change T13, which the model has not checked.
 - An update that another host's removal overtakes reports `REJECTED`, but its entry points may be carried for the remaining clients: its store had reached a replica.
 - A host that a single publish, a withdrawal, a widening or a full record has hidden returns only with its next publish, after up to 10 minutes. It reports `SUPERSEDED` then, and the host that hid it reports nothing.
 - A repair after the loss of a key's replicas may lose a host likewise. That is not modeled.

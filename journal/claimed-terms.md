@@ -364,7 +364,7 @@ Without an explicit [widening](../docs/services.md#change-the-readers), a host s
 excludes. If the newest has expired, the newest live one binds too.
 
 A primary's record carries the live entry points of every other labelled host in the newest record that it knows, unless another key signed that, or it lacks one of the new record's readers.
-None outlasts the record that it came from. A standby carries only those of its own record. A host whose record carries others claims at once if one of those has expired, or after half a lifetime.
+None outlasts the record that it came from. A standby's are carried only by a host without entry points. A standby carries only those of its own record. A host whose record carries others claims at once if one of those has expired, or after half a lifetime.
 
 The holder of a term publishes with one store, and another host with a claim and a store. A lookup comes first if the call depends on the current record, as a change of readers
 or a takeover does. All these requests go through the service's own tunnels and share one deadline, and calls sign in their order (`PublishQueue`).

@@ -1,6 +1,7 @@
 # Bug 62: hosts superseded each other until their calls failed (partly fixed)
 
-With [claimed terms](../claimed-terms.md#known-bugs), its tests pass. A call that is deposed three times behind a round trip of 0.8 s still runs out of time. Hosts now retry [in slots](../active-hosts.md#hosts-that-publish-at-once). The rest of this page describes the versions that they replaced.
+With [claimed terms](../claimed-terms.md#known-bugs), its tests pass. A call that is deposed three times behind a round trip of 0.8 s still runs out of time. Hosts now retry [in slots](../active-hosts.md#hosts-that-publish-at-once). With 16 hosts that register at once, about 10 first calls fail, since each host needs a slot of 1 to 2 s:
+`ActiveHostsTest.hostsThatRegisterAtOnceAreSavedByTheirFirstCalls` is expected to fail. The rest of this page describes the versions that they replaced.
 
 Found by a model tester.
 

@@ -65,15 +65,10 @@ class ActiveHostsTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 8, 16})
     void hostsThatRegisterAtOnceAreAllListed(int hostCount) {
-        List<SimulatedRegistry> hosts = Stream.concat(
-                        Stream.of(first, second, third), Stream.generate(() -> customizer.addHost(network)))
-                .limit(hostCount)
-                .toList();
+        List<SimulatedRegistry> hosts = createHosts(hostCount);
         long startMillis = network.getTimeMillis();
 
-        List<CompletableFuture<PublishResult>> calls = IntStream.range(0, hostCount)
-                .mapToObj(index -> hosts.get(index).getServices().register(service, createRecord(index)))
-                .toList();
+        List<CompletableFuture<PublishResult>> calls = registerAtOnce(hosts);
         network.runUntil(() -> hosts.stream().allMatch(ActiveHostsTest::isSaved), 60_000);
 
         System.out.println(hostCount + " hosts are saved after " + (network.getTimeMillis() - startMillis) + " ms; "
@@ -81,6 +76,17 @@ class ActiveHostsTest {
         assertThat(lookupTunnelIds())
                 .isEqualTo(LongStream.range(0, hostCount).boxed().toList());
         assertThat(hosts).allMatch(host -> host.getSupersededCount() == 0);
+    }
+
+    @Test
+    @KnownIssue(bug = "62", failure = "results of the first calls")
+    void hostsThatRegisterAtOnceAreSavedByTheirFirstCalls() {
+        List<CompletableFuture<PublishResult>> calls = registerAtOnce(createHosts(16));
+        network.runUntil(() -> calls.stream().allMatch(CompletableFuture::isDone), 10_000);
+
+        assertThat(calls.stream().map(CompletableFuture::join))
+                .as("results of the first calls")
+                .hasOnlyElementsOfType(PublishResult.Saved.class);
     }
 
     @Test
@@ -207,18 +213,61 @@ class ActiveHostsTest {
     }
 
     @Test
-    @KnownIssue(bug = "950", failure = "entry points after the takeover")
     void primaryWithoutEntryPointsDoesNotHideAStandby() {
         register(first, createRecord());
         register(second, createRecord(2));
-        CompletableFuture<PublishResult> standbyCall =
-                third.getServices().register(service, createRecord(3), HostRole.STANDBY);
-        network.runUntil(standbyCall::isDone, 10_000);
+        registerStandby(third, createRecord(3));
 
         second.getRouter().crash();
-        network.advanceTime(3 * lifetimeMillis);
+        network.advanceTime(lifetimeMillis);
 
-        assertThat(lookupTunnelIds()).as("entry points after the takeover").containsExactly(3L);
+        for (long millis = 0; millis < 3 * lifetimeMillis; millis += 20_000) {
+            assertThat(lookupTunnelIds()).as("%d ms after the takeover", millis).containsExactly(3L);
+            network.advanceTime(20_000);
+        }
+    }
+
+    @Test
+    void standbyReplacesARecordWithoutEntryPointsUntilAPrimaryHasOne() {
+        register(first, createRecord(1));
+        registerStandby(third, createRecord(3));
+
+        register(first, createRecord());
+        network.advanceTime(lifetimeMillis / 7);
+        assertThat(lookupTunnelIds()).containsExactly(3L);
+        register(first, createRecord());
+        assertThat(lookupTunnelIds()).containsExactly(3L);
+        register(second, createRecord(2));
+
+        assertThat(lookupTunnelIds()).containsExactly(2L);
+    }
+
+    @Test
+    void primaryWithoutEntryPointsDoesNotCarryItsOwnOfAStandby() {
+        registerStandby(third, createRecord(3));
+        register(first, createRecord());
+        assertThat(lookupTunnelIds()).containsExactly(3L);
+
+        awaitSave(third.getServices().register(service, createRecord(), HostRole.PRIMARY));
+
+        assertThat(lookupTunnelIds()).isEmpty();
+    }
+
+    private List<SimulatedRegistry> createHosts(int hostCount) {
+        return Stream.concat(Stream.of(first, second, third), Stream.generate(() -> customizer.addHost(network)))
+                .limit(hostCount)
+                .toList();
+    }
+
+    private List<CompletableFuture<PublishResult>> registerAtOnce(List<SimulatedRegistry> hosts) {
+        return IntStream.range(0, hosts.size())
+                .mapToObj(index -> hosts.get(index).getServices().register(service, createRecord(index)))
+                .toList();
+    }
+
+    private void registerStandby(SimulatedRegistry host, ServiceRecord record) {
+        CompletableFuture<PublishResult> call = host.getServices().register(service, record, HostRole.STANDBY);
+        network.runUntil(call::isDone, 10_000);
     }
 
     private static boolean isSaved(SimulatedRegistry host) {

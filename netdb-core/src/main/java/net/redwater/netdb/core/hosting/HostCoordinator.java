@@ -475,6 +475,9 @@ final class HostCoordinator implements PublicationListener {
     }
 
     private long computeTakeoverMillis(RecordProbe.Version version) {
+        if (!record.entryPoints().isEmpty() && probe.lacksEntryPoints(version)) {
+            return 0;
+        }
         long marginMillis = Math.max(MIN_TAKEOVER_MILLIS, (long) (getLifetimeMillis() * takeoverFraction));
         return version.lapseAtMillis() - Math.min(marginMillis, version.lifetimeMillis() / 2);
     }

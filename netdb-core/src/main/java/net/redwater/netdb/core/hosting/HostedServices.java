@@ -5,6 +5,7 @@ import java.util.Set;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.ServiceIdentity;
+import net.redwater.netdb.core.record.SharedRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.wire.ByteReader;
 
@@ -36,8 +37,8 @@ public final class HostedServices {
 
     /** Returns the label by which this router recognizes its own entry points in the records of {@code service}, also after losing its disk. */
     int deriveHostLabel(ServiceIdentity service) {
-        // The set bit keeps it from being SharedRecord.NO_LABEL.
-        return new ByteReader(crypto.hmac(labelKey, service.address().key().toByteArray())).readInt() | 1;
+        return new ByteReader(crypto.hmac(labelKey, service.address().key().toByteArray())).readInt()
+                | SharedRecord.PRIMARY_BIT;
     }
 
     long getClockPollIntervalMillis() {

@@ -69,7 +69,8 @@ final class OtherHosts {
 
     /**
      * Returns {@code body} with the entry points that it must carry. A single publish, whose {@code role} is null, carries none. A standby
-     * replaces only hosts that are about to lapse, so it carries only what its own record does, as after a demotion.
+     * replaces only hosts that are about to lapse, so it carries only what its own record does, as after a demotion. A standby's entry points
+     * are carried only while {@code body} has none to replace them.
      */
     SharedRecord mergeRecord(ServiceRecord body, @Nullable HostRole role, HostTerm term) {
         SignedRecord newest = newestRecord;
@@ -78,13 +79,18 @@ final class OtherHosts {
                 && (role == HostRole.PRIMARY || (role == HostRole.STANDBY && term.isOwnStamp(newest.getStamp())))
                 && SharedRecord.carriesOtherHosts(
                         hasSameKey(newest), readers.isRecordWidenedBy(newest, body.authorizedClients()));
-        int signerLabel = role == HostRole.PRIMARY ? label : SharedRecord.NO_LABEL;
+        int signerLabel = role == null
+                ? SharedRecord.NO_LABEL
+                : role == HostRole.PRIMARY ? label : label & ~SharedRecord.PRIMARY_BIT;
         return newest == null || !carriesHosts
                 ? new SharedRecord(body, signerLabel, List.of())
                 : SharedRecord.merge(
                         body,
                         signerLabel,
-                        decodeOtherHosts(newest),
+                        decodeOtherHosts(newest).stream()
+                                .filter(host ->
+                                        host.isPrimary() || body.entryPoints().isEmpty())
+                                .toList(),
                         getWallTimeMillis(),
                         SignedRecord.MAX_BYTES - (service.delegation() == null ? 0 : Delegation.BYTES));
     }
@@ -92,6 +98,7 @@ final class OtherHosts {
     /** Returns whether {@code record} is that of a primary with this key, and hides nothing that this host has saved. That is null before a save. */
     boolean isSharedRecord(SignedRecord record, @Nullable ServiceRecord savedBody) {
         return decodeHosts(record).stream()
+                .filter(HostEntries::isPrimary)
                 .anyMatch(host -> savedBody == null
                         || savedBody.entryPoints().isEmpty()
                         || host.label() == label
@@ -100,7 +107,7 @@ final class OtherHosts {
 
     private List<HostEntries> decodeOtherHosts(SignedRecord record) {
         return decodeHosts(record).stream()
-                .filter(host -> host.label() != label)
+                .filter(host -> (host.label() | SharedRecord.PRIMARY_BIT) != label)
                 .toList();
     }
 

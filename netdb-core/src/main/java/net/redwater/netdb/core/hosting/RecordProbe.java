@@ -101,13 +101,25 @@ final class RecordProbe {
 
     /** Returns the version of an authentic {@code record}. */
     Version describeRecord(SignedRecord record) {
-        if (record.isWithdrawal()) {
-            return new Version(record.getStamp(), 0, 0, record);
-        }
+        return record.isWithdrawal()
+                ? new Version(record.getStamp(), 0, 0, record)
+                : createVersion(record, decodeBody(record));
+    }
+
+    /** Returns whether this host can read the record of {@code version}, and that lists no entry point. */
+    boolean lacksEntryPoints(Version version) {
+        SignedRecord record = version.record();
+        return record != null
+                && !record.isWithdrawal()
+                && decodeBody(record) instanceof ServiceRecord body
+                && body.entryPoints().isEmpty();
+    }
+
+    private @Nullable RecordBody decodeBody(SignedRecord record) {
         try {
-            return createVersion(record, BodyCodec.decode(context.environment().crypto(), target, record));
+            return BodyCodec.decode(context.environment().crypto(), target, record);
         } catch (MalformedMessageException exception) {
-            return createVersion(record, null);
+            return null;
         }
     }
 

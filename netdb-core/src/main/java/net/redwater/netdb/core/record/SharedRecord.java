@@ -13,11 +13,18 @@ import java.util.stream.Stream;
  * @param label identifies the signer among the service's hosts, or is {@link #NO_LABEL}
  */
 public record SharedRecord(ServiceRecord record, int label, List<HostEntries> otherHosts) {
-    /** The label of a single publish and of a standby, whose entry points no other host carries. */
+    /** The label of a single publish, whose entry points no other host carries. */
     public static final int NO_LABEL = 0;
+
+    /** Set in the label of a primary. The same host signs without it as a standby. */
+    public static final int PRIMARY_BIT = 1;
 
     /** The entry points of the host with {@code label}. Each has an expiry. */
     public record HostEntries(int label, List<EntryPoint> entryPoints) {
+        public boolean isPrimary() {
+            return (label & PRIMARY_BIT) != 0;
+        }
+
         /** Returns whether one of the entry points has the gateway and the tunnel ID of one of {@code others}. */
         public boolean overlaps(List<EntryPoint> others) {
             return entryPoints.stream().anyMatch(entryPoint -> containsTunnel(others, entryPoint));

@@ -21,12 +21,15 @@ final class ActiveHostsModel {
                                 || !rules.contains(Rule.ANOTHER_KEY_CARRIES_NO_HOST),
                         !Operation.keepsRestriction(host.readers, newest.readers())
                                 && rules.contains(Rule.WIDENING_CARRIES_NO_HOST));
+        boolean isDrained = host.operation == Operation.DRAIN;
+        boolean carriesStandby = isDrained && rules.contains(Rule.DRAINED_PRIMARY_CARRIES_THE_STANDBY);
         long liveCalls = 0;
         for (Header header : state.headers) {
-            boolean hasLabel = header.origin().operation() != Operation.TAKE_OVER;
-            liveCalls |= hasLabel && header.isLive(state.now) ? header.origin().call() : 0;
+            boolean isCarried = carriesStandby || header.origin().operation() != Operation.TAKE_OVER;
+            liveCalls |= isCarried && header.isLive(state.now) ? header.origin().call() : 0;
         }
-        return call | (carriesOtherHosts ? newest.origin().entryPoints() & liveCalls & ~getHostMask(call) : 0);
+        return (isDrained ? 0 : call)
+                | (carriesOtherHosts ? newest.origin().entryPoints() & liveCalls & ~getHostMask(call) : 0);
     }
 
     static @Nullable Violation findViolation(Scenario scenario, ReplicaModel replicaModel, ModelState state) {
@@ -58,7 +61,7 @@ final class ActiveHostsModel {
         return null;
     }
 
-    /** Returns whether a record from {@code saved} up to {@code last} is meant to replace all hosts. */
+    /** Returns whether a record from {@code saved} up to {@code last} is meant to replace its host. */
     private static boolean isReplaced(
             Scenario scenario, ReplicaModel replicaModel, ModelState state, Header saved, Header last) {
         for (Header header : state.headers) {
@@ -67,7 +70,7 @@ final class ActiveHostsModel {
                     && !replicaModel.isNewer(saved, header)
                     && !replicaModel.isNewer(header, last)
                     && (origin.operation().isWithdrawal()
-                            || origin.operation() == Operation.TAKE_OVER
+                            || (!header.isSame(saved) && isReplacedByRole(saved.origin(), origin))
                             || (origin.wideningCall() != 0 && !header.isSame(saved))
                             || !hasSameKey(
                                     scenario, origin.call(), saved.origin().call()))) {
@@ -75,6 +78,13 @@ final class ActiveHostsModel {
             }
         }
         return false;
+    }
+
+    /** A primary without entry points replaces only its own. Any other primary replaces a standby, and a standby every host. */
+    private static boolean isReplacedByRole(Header.Origin saved, Header.Origin later) {
+        return later.operation() == Operation.DRAIN
+                ? getHostIndex(later.call()) == getHostIndex(saved.call())
+                : later.operation() == Operation.TAKE_OVER || saved.operation() == Operation.TAKE_OVER;
     }
 
     private static boolean hasSameKey(Scenario scenario, long call, long otherCall) {

@@ -1,5 +1,6 @@
 package net.redwater.netdb.core.terms;
 
+import static net.redwater.netdb.core.terms.Operation.DRAIN;
 import static net.redwater.netdb.core.terms.Operation.OMIT_LIST;
 import static net.redwater.netdb.core.terms.Operation.REMOVE_A;
 import static net.redwater.netdb.core.terms.Operation.REMOVE_B;
@@ -51,6 +52,7 @@ enum Configuration {
     ACTIVE_HOSTS_AND_READERS,
     ACTIVE_HOSTS_AND_DELEGATIONS,
     ACTIVE_HOSTS_AND_EXPIRY,
+    ACTIVE_HOSTS_AND_STANDBY,
     ROTATION,
     ROTATION_AND_DELEGATIONS,
     ROTATION_AND_QUORUMS,
@@ -153,6 +155,13 @@ enum Configuration {
                         .withHost(MASTER_KEY, 2, RENEW, TAKE_OVER)
                         .withTicks(2)
                         .withFeatures(Scenario.Feature.ACTIVE_HOSTS, HOST_RESTORE);
+            case ACTIVE_HOSTS_AND_STANDBY ->
+                allowCalls(3)
+                        .withOneReplica()
+                        .withHost(MASTER_KEY, 2, DRAIN, WIDEN_TO_PUBLIC)
+                        .withHost(MASTER_KEY, 2, TAKE_OVER, DRAIN)
+                        .withTicks(2)
+                        .withFeatures(Scenario.Feature.ACTIVE_HOSTS);
             case LIAR ->
                 allowRemovals(3).withTable(Quorums.createGroups("ABCD", "ABCD")).withLiars("A");
             case LIAR_AND_STOLEN_KEY ->

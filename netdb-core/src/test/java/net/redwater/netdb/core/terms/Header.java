@@ -34,7 +34,12 @@ record Header(Rank rank, boolean isMasterKey, int date, int readers, Origin orig
 
     static Header create(Rank rank, boolean isMasterKey, int date, int readers, Origin origin) {
         // Operations that differ only in their readers have the same effect once they are signed.
-        int kind = origin.operation.isWithdrawal() ? 1 : origin.operation == Operation.TAKE_OVER ? 2 : 0;
+        int kind = switch (origin.operation) {
+            case WITHDRAW, RETIRE -> 1;
+            case TAKE_OVER -> 2;
+            case DRAIN -> 3;
+            default -> 0;
+        };
         long fingerprint = Fingerprints.combine(
                 Fingerprints.computeFingerprint(rank),
                 date,

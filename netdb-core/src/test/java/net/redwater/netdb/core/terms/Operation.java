@@ -17,6 +17,8 @@ enum Operation {
     OMIT_LIST,
     /** A standby's publish. */
     TAKE_OVER,
+    /** A primary's publish without entry points. */
+    DRAIN,
     WITHDRAW,
     /** The master key's withdrawal, which retires all delegations. */
     RETIRE,
@@ -46,7 +48,7 @@ enum Operation {
             case REMOVE_ALL -> 0;
             case WIDEN -> BOTH_CLIENTS;
             case WIDEN_TO_PUBLIC, OMIT_LIST, STEAL_RECORD -> EVERYONE;
-            case RENEW, RETRY, TAKE_OVER, WITHDRAW, RETIRE, STEAL_TERM -> previousReaders;
+            case RENEW, RETRY, TAKE_OVER, DRAIN, WITHDRAW, RETIRE, STEAL_TERM -> previousReaders;
         };
     }
 
