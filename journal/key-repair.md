@@ -81,7 +81,19 @@ a claim and a store, and the median no longer has the retries. The absolute rate
 
 In the last scenario, one region has 2 silent members of both groups and loses further seniors. Its table shows a read, so its services take the long window, and routers' keys and missing keys are not repaired at all.
 The earlier version ran with the modes `drop` and `stall`, having no audits to evade. The violations are **bug 830**, which both versions have: promise 1 excuses successors without a source only if half of the former closest group was removed.
-A window that shrinks with the share of the table that was lost would repair these services about 100 s sooner. It was not tried.
+
+## A shorter window after a small loss
+
+The windows were sized for the loss of a quarter. After the eviction of 5%, 36 of 600 services in `silent-5.toml` waited for up to 165 s to avoid a surge that could not happen. The window is now at most the lifetime
+times the share of the table that was lost since the save, but at least 30 s, which hides the host's poll. `RepairWindowTest` calculates that no smaller loss causes a higher rate of publishes than that of a quarter.
+
+| `silent-5.toml`, one run each | Before | After |
+|---|---|---|
+| The last failed lookup | About 360 s | 320 s |
+| Failed lookups; failed publishes; lapses | 1,396; 60; 0 | 1,336; 60; 0 |
+
+**The target of 300 s is still missed.** The hosts learn of the evictions from 146 to 180 s. The replicas refused all claims until about 270 s, because no term is fresh for two skews (T11).
+The host counts those from its own poll, since it does not know when each replica learned of the removal, and its window follows. A last host that learns at 180 s is beyond 300 s even without a window.
 
 ## Limits
 

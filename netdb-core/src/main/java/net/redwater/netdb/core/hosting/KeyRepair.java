@@ -27,18 +27,18 @@ final class KeyRepair {
     private static final long FRESH_TERM_MARGIN_MILLIS = 10_000;
 
     /** What the replicas of the last save have lost by removals, least first. */
-    private enum Loss {
+    enum Loss {
         /** No more than the promises tolerate, or so much that no repair is possible. */
         NONE(0),
         /** The key has no read if some of the others are silent. A loss of a quarter does this to 38% of all keys, hence the long window. */
         MARGIN(0.25),
         READ(0.1);
 
-        /** The fraction of the service lifetime over which the early publishes are spread. */
-        final double windowFraction;
+        /** The fraction of the service lifetime over which the early publishes are spread after a large loss. */
+        final double maxWindowFraction;
 
-        Loss(double windowFraction) {
-            this.windowFraction = windowFraction;
+        Loss(double maxWindowFraction) {
+            this.maxWindowFraction = maxWindowFraction;
         }
     }
 
@@ -54,6 +54,7 @@ final class KeyRepair {
 
     private long savedGroupsEndMillis;
 
+    private FloodfillTable savedTable = FloodfillTable.EMPTY;
     private FloodfillTable classifiedTable = FloodfillTable.EMPTY;
     private Loss loss = Loss.NONE;
     private Loss scheduledLoss = Loss.NONE;
@@ -72,7 +73,8 @@ final class KeyRepair {
             settledTerm = term;
             settledKeys = routingKeys;
         }
-        classifiedTable = context.membership().getTable();
+        savedTable = context.membership().getTable();
+        classifiedTable = savedTable;
         savedGroups = routingKeys.stream().map(classifiedTable::getReplicas).toList();
         savedGroupsEndMillis =
                 context.getMonotonicMillis() + context.network().parameters().getFenceRetentionMillis();
@@ -108,9 +110,17 @@ final class KeyRepair {
         // Until then no term is fresh, and a save also counts in the table that lists the lost replicas (R8).
         long minDelayMillis = Math.max(2 * parameters.maxClockSkewMillis(), SlotSchedule.MAX_VIEW_LAG_MILLIS)
                 + FRESH_TERM_MARGIN_MILLIS;
-        double windowMillis = loss.windowFraction * (double) parameters.serviceLifetimeMillis();
+        double lostFraction = (double) savedTable.findMissingIn(classifiedTable).size() / savedTable.size();
+        double windowMillis = computeWindowMillis(loss, lostFraction, (double) parameters.serviceLifetimeMillis());
         return OptionalLong.of(
                 minDelayMillis + (long) context.environment().random().nextDouble(windowMillis));
+    }
+
+    /** The share of keys that need a repair falls faster than the share of the table that is lost, so a smaller loss causes no higher rate. */
+    static double computeWindowMillis(Loss loss, double lostFraction, double lifetimeMillis) {
+        return Math.min(
+                loss.maxWindowFraction * lifetimeMillis,
+                Math.max(lostFraction * lifetimeMillis, PublishSchedule.MAX_REPAIR_DELAY_MILLIS));
     }
 
     private Loss classifyLoss() {

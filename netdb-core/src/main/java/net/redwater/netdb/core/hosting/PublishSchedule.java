@@ -23,7 +23,7 @@ final class PublishSchedule {
      * A host learns of a new table or time from polls, which floodfills see. A random delay of more than the poll interval keeps
      * the time of the publish from identifying the poll, and from coinciding with the host's other services.
      */
-    private static final long MAX_REPAIR_DELAY_MILLIS = 30_000;
+    static final long MAX_REPAIR_DELAY_MILLIS = 30_000;
 
     /** Records end with their delegation, so the intervals would shrink toward 0. One with less slack than this is the last. */
     private static final long MIN_DELEGATION_SLACK_MILLIS = 5000;
