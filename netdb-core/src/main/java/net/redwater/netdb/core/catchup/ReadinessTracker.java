@@ -113,6 +113,7 @@ public final class ReadinessTracker {
             MembershipView membership,
             Placement placement,
             ReplicaState state,
+            FloodfillTable storedTable,
             DiskVerifier diskVerifier,
             PeerSessions sessions,
             BooleanSupplier isMigrationFinished) {
@@ -135,7 +136,7 @@ public final class ReadinessTracker {
         processStartMillis = diskVerifier.getStartMillis();
         servedCatchUpMillis = processStartMillis;
         minSessionMillis = processStartMillis + StoreQuery.ATTEMPT_MILLIS;
-        table = membership.getTable();
+        table = storedTable;
         firstStartUnverified = state.isFirstStart();
         diskVerifier.setListener(this::handlePeerNews);
         diskVerifier.setPeerLossListener(this::handlePeerLoss);

@@ -20,6 +20,7 @@ import net.redwater.netdb.core.membership.MembershipView;
 import net.redwater.netdb.core.overload.LoadControl;
 import net.redwater.netdb.core.record.RouterIdentity;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.core.routing.FloodfillTable;
 import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
@@ -42,6 +43,8 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.ATTEST,
             RequestType.PROXY);
 
+    private static final int OVERFLOW_RETRY_AFTER_MILLIS = 2000;
+
     private final Environment environment;
     private final NetworkDefinition network;
     private final RouterIdentity identity;
@@ -51,6 +54,13 @@ public final class FloodfillServer implements RequestHandler {
     private final StoreLimits limits;
 
     private @Nullable Replica replica;
+
+    /** While this is set, there is no {@link #replica}. */
+    private @Nullable StoreOverflow overflow;
+
+    /** {@link #getMinTableSize} at a start with an {@link #overflow}. */
+    private int storedMinTableSize;
+
     private boolean hasRunBefore;
 
     public FloodfillServer(
@@ -74,9 +84,18 @@ public final class FloodfillServer implements RequestHandler {
     public void start(boolean isFirstStart) {
         hasRunBefore = !isFirstStart;
         boolean isFoundersFirstStart = isFirstStart && membership.getTable().contains(identity.key());
-        // A floodfill that was removed while it was down still serves its records to reconciliation (R7, R9).
-        if (isFoundersFirstStart || hasRows(Storage.Table.REPLICA_STATE) || hasRows(Storage.Table.RECORDS)) {
-            replica = createReplica(isFoundersFirstStart);
+        FloodfillTable storedTable = membership.getTable();
+        overflow = StoreOverflow.detectOverflow(environment, network, limits.maxBytes());
+        if (overflow != null) {
+            storedMinTableSize = new ReplicaState(environment, true, false, false).getMinTableSize();
+            overflow.deleteObsoleteRows(() -> {
+                overflow = null;
+                replica = createReplica(false, storedTable);
+                handleMembershipChange();
+            });
+        } else if (isFoundersFirstStart || hasRows(Storage.Table.REPLICA_STATE) || hasRows(Storage.Table.RECORDS)) {
+            // A floodfill that was removed while it was down still serves its records to reconciliation (R7, R9).
+            replica = createReplica(isFoundersFirstStart, storedTable);
         }
         membership.addListener(this::handleMembershipChange);
         handleMembershipChange();
@@ -84,11 +103,15 @@ public final class FloodfillServer implements RequestHandler {
 
     @Override
     public void handleRequest(IncomingRequest request) {
+        RequestType type = RequestType.of(request.getPayload());
         if (replica == null) {
-            request.refuse(new DirectoryReply.NotReady().encode());
+            boolean isBusy = overflow != null && (type == RequestType.LOOKUP || type == RequestType.STORE);
+            request.refuse(
+                    isBusy
+                            ? new DirectoryReply.Busy(OVERFLOW_RETRY_AFTER_MILLIS).encode()
+                            : new DirectoryReply.NotReady().encode());
             return;
         }
-        RequestType type = RequestType.of(request.getPayload());
         switch (type) {
             case LOOKUP -> replica.lookupHandler.handleLookup(request);
             case ATTEST -> replica.lookupHandler.handleAttest(request);
@@ -111,18 +134,21 @@ public final class FloodfillServer implements RequestHandler {
 
     /** Returns the latest publish time among the stored records that have a valid signature. */
     public OptionalLong findLatestPublishTimeMillis() {
+        if (overflow != null) {
+            return overflow.findLatestPublishTimeMillis();
+        }
         return replica == null ? OptionalLong.empty() : replica.store.findLatestPublishTimeMillis();
     }
 
     /** Returns a lower bound of the size of the latest table that the record store has followed, or 0 if it has followed none. */
     public int getMinTableSize() {
-        return replica == null ? 0 : replica.state.getMinTableSize();
+        return replica == null ? storedMinTableSize : replica.state.getMinTableSize();
     }
 
     /** Returns why the floodfill refuses lookups or stores for some of its keys, as a sentence for its operator. */
     public @Nullable String findProblem() {
         if (replica == null) {
-            return null;
+            return overflow == null ? null : overflow.describeProblem();
         }
         String catchUpProblem = replica.readinessTracker.findProblem();
         if (catchUpProblem == null && replica.placement.isAwaitingPoll()) {
@@ -134,9 +160,10 @@ public final class FloodfillServer implements RequestHandler {
     private void handleMembershipChange() {
         // A volunteer with an erased disk may be a removed replica, whose successors wait for its empty listing (R7).
         if (replica == null
+                && overflow == null
                 && ((hasRunBefore && !membership.isOptedOut())
                         || membership.getWriteTables().stream().anyMatch(table -> table.contains(identity.key())))) {
-            replica = createReplica(false);
+            replica = createReplica(false, membership.getTable());
         }
         if (replica != null) {
             replica.readinessTracker.handleMembershipChange();
@@ -150,7 +177,8 @@ public final class FloodfillServer implements RequestHandler {
         return !keys.isEmpty();
     }
 
-    private Replica createReplica(boolean isFoundersFirstStart) {
+    /** {@code storedTable} is the table that the stored replica state has followed. */
+    private Replica createReplica(boolean isFoundersFirstStart, FloodfillTable storedTable) {
         SettingsHistory history = new SettingsHistory(environment, network);
         RecordStore store = new RecordStore(environment, network, history, limits);
         Placement placement = new Placement(membership, identity.key());
@@ -187,7 +215,15 @@ public final class FloodfillServer implements RequestHandler {
         reconciler.setReplyListener(proofSender::handleReply);
         membership.setPeerStartListener(proofSender::sendTokenIfUnsent);
         ReadinessTracker readinessTracker = new ReadinessTracker(
-                environment, network, membership, placement, state, diskVerifier, antiEntropy, migration::isFinished);
+                environment,
+                network,
+                membership,
+                placement,
+                state,
+                storedTable,
+                diskVerifier,
+                antiEntropy,
+                migration::isFinished);
         migration.setFinishListener(readinessTracker::handleMigrationEnd);
         CounterAnnouncer announcer =
                 new CounterAnnouncer(environment, directChannel, membership, placement, state, diskVerifier, store);

@@ -39,15 +39,16 @@ final class RecordAges {
     /** The time at which the retention of every loaded record and limited copy has ended. */
     private long endMillis;
 
-    RecordAges(Environment environment) {
+    /** A run with a larger heap may have stored more than {@code maxEntryCount} times. The rest are skipped, which only extends retentions. */
+    RecordAges(Environment environment, long maxEntryCount) {
         this.environment = environment;
         runningTime = new CumulativeRunningTime(environment, "record store time");
         startMillis = runningTime.getTimeMillis();
         environment.storage().load(Storage.Table.ROUTER_STATE, (key, value) -> {
             if (Arrays.equals(key, ROW_KEY)) {
-                decodeTimes(value, storedLoadTimes);
+                decodeTimes(value, storedLoadTimes, maxEntryCount);
             } else if (Arrays.equals(key, COPY_ROW_KEY)) {
-                decodeTimes(value, copyDeletionTimes);
+                decodeTimes(value, copyDeletionTimes, maxEntryCount);
             }
         });
     }
@@ -107,9 +108,9 @@ final class RecordAges {
         return routingKey.position() ^ stamp.headerHashPrefix();
     }
 
-    private static void decodeTimes(byte[] row, Map<Long, Long> times) {
+    private static void decodeTimes(byte[] row, Map<Long, Long> times, long maxEntryCount) {
         ByteReader reader = new ByteReader(row);
-        while (reader.getRemaining() >= ENTRY_BYTES) {
+        while (reader.getRemaining() >= ENTRY_BYTES && times.size() < maxEntryCount) {
             times.put(reader.readLong(), reader.readLong());
         }
     }

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.floodfill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.record.RecordHeader;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.NetworkDefinition;
@@ -20,9 +21,8 @@ final class RecordLoader {
      * A row that no routing key of the store stands for.
      *
      * @param retentionMillis for how long it must stay on the disk; 0 if it is damaged
-     * @param isLost whether the store lacks its record, because the row is damaged or exceeds the heap
      */
-    record UnindexedRow(byte[] key, long retentionMillis, boolean isLost) {}
+    record UnindexedRow(byte[] key, long retentionMillis, boolean isDamaged) {}
 
     /** Starts a row with two records. A record's own first byte has its format, and is lower. */
     private static final int TIE_MARKER = 0xff;
@@ -34,10 +34,8 @@ final class RecordLoader {
     private final SettingsHistory history;
     private final List<Row> rows = new ArrayList<>();
     private final List<UnindexedRow> unindexedRows = new ArrayList<>();
-    private long freeBytes;
 
-    RecordLoader(Environment environment, NetworkDefinition network, SettingsHistory history, long maxBytes) {
-        freeBytes = maxBytes;
+    RecordLoader(Environment environment, NetworkDefinition network, SettingsHistory history) {
         this.environment = environment;
         this.network = network;
         this.history = history;
@@ -52,6 +50,17 @@ final class RecordLoader {
                         .writeSizedBytes(tiedRecord.getBytes())
                         .writeBytes(record.getBytes())
                         .toByteArray();
+    }
+
+    /** Returns the row's records, the newest last. It verifies no signature. */
+    static List<SignedRecord> decodeRow(CryptoSuite crypto, byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        List<byte[]> encodedRecords = reader.readU8() == TIE_MARKER
+                ? List.of(reader.readSizedBytes(), reader.readRemainingBytes())
+                : List.of(value);
+        return encodedRecords.stream()
+                .map(bytes -> SignedRecord.decode(crypto, bytes))
+                .toList();
     }
 
     /** Passes each record to {@code visitor}, once per routing key. After a change of the settings, several may have the same key. */
@@ -72,23 +81,11 @@ final class RecordLoader {
 
     private void readRow(byte[] key, byte[] value) {
         try {
-            ByteReader reader = new ByteReader(value);
-            List<byte[]> encodedRecords = reader.readU8() == TIE_MARKER
-                    ? List.of(reader.readSizedBytes(), reader.readRemainingBytes())
-                    : List.of(value);
-            List<SignedRecord> records = encodedRecords.stream()
-                    .map(bytes -> SignedRecord.decode(environment.crypto(), bytes))
-                    .toList();
-            SignedRecord newestRecord = records.get(records.size() - 1);
-            int heapBytes = StoreLimits.estimateHeapBytes(newestRecord);
-            if (!records.stream().allMatch(record -> record.isIntact(environment.crypto()))) {
-                unindexedRows.add(new UnindexedRow(key, 0, true));
-            } else if (heapBytes > freeBytes) {
-                // The row stays, so that a start with a larger heap serves it again (R9).
-                unindexedRows.add(new UnindexedRow(key, history.getRetentionMillis(newestRecord.getHeader()), true));
-            } else {
-                freeBytes -= heapBytes;
+            List<SignedRecord> records = decodeRow(environment.crypto(), value);
+            if (records.stream().allMatch(record -> record.isIntact(environment.crypto()))) {
                 records.forEach(record -> addRow(RoutingKey.read(new ByteReader(key)), record));
+            } else {
+                unindexedRows.add(new UnindexedRow(key, 0, true));
             }
         } catch (MalformedMessageException exception) {
             unindexedRows.add(new UnindexedRow(key, 0, true));

@@ -106,9 +106,8 @@ final class RecordStore {
                 .metrics()
                 .getCounter("floodfill_failed_writes", "Record writes that the disk failed or refused.");
         loadMillis = environment.clock().getRunningMillis();
-        ages = new RecordAges(environment);
-        unindexedRows =
-                new RecordLoader(environment, network, history, limits.maxBytes()).loadRecords(this::loadRecord);
+        ages = new RecordAges(environment, limits.getMaxEntryCount());
+        unindexedRows = new RecordLoader(environment, network, history).loadRecords(this::loadRecord);
         ages.finishLoading();
         environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::deleteObsoleteRecords);
     }
@@ -118,9 +117,9 @@ final class RecordStore {
         commitListeners.add(listener);
     }
 
-    /** Returns whether the start found a row that does not parse or verify, which the first sweep deletes, or that exceeds the heap. */
+    /** Returns whether the start found a row that does not parse or verify, which the first sweep deletes. */
     boolean hasDamagedRows() {
-        return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isLost);
+        return unindexedRows.stream().anyMatch(RecordLoader.UnindexedRow::isDamaged);
     }
 
     /** Returns the record or the claim under {@code routingKey}. */

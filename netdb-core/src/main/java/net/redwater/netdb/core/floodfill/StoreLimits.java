@@ -37,6 +37,11 @@ public record StoreLimits(int maxRecordCount, long maxBytes) {
                 maxRecordCount, (long) (HEAP_FRACTION * Math.max(heapBytes - BASE_HEAP_BYTES, BASE_HEAP_BYTES / 4)));
     }
 
+    /** The inverse of {@link #ofHeap}. */
+    static long computeMinHeapBytes(long maxBytes) {
+        return BASE_HEAP_BYTES + (long) Math.ceil(maxBytes / HEAP_FRACTION);
+    }
+
     /** A term and a delegation are held twice: encoded and parsed. */
     static int estimateHeapBytes(SignedRecord record) {
         return ENTRY_OVERHEAD_BYTES
@@ -53,6 +58,10 @@ public record StoreLimits(int maxRecordCount, long maxBytes) {
 
     double computeByteOccupancy(long usedBytes) {
         return usedBytes / (NEW_KEY_FRACTION * maxBytes);
+    }
+
+    long getMaxEntryCount() {
+        return maxBytes / ENTRY_OVERHEAD_BYTES;
     }
 
     int getMaxRetirementCount() {

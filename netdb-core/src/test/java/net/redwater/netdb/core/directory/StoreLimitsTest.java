@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.floodfill.StoreLimits;
+import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.record.TestRecords;
@@ -97,24 +98,71 @@ class StoreLimitsTest {
     }
 
     @Test
-    void startWithMoreRowsThanFitDeniesNoRecordAndDeletesNone() {
+    void startWithMoreRowsThanFitAnswersBusyAndChangesNoRow() {
         List<SignedRecord> records = putLargeRows(floodfills, 30);
         restartFloodfills(MAX_BYTES * 10);
         floodfill.storeLimits = new StoreLimits(DirectoryFixture.MAX_RECORD_COUNT, MAX_BYTES);
         floodfill.restart();
         fixture.advanceTime(70_000);
 
-        assertThat(floodfill.server.getRecords()).hasSize(MAX_LARGE_RECORD_COUNT);
-        assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
-                .hasSize(records.size());
-        for (SignedRecord record : records) {
-            RoutingKey routingKey = getRoutingKey(record);
-            assertThat(fixture.query(floodfill, routingKey))
-                    .isInstanceOf(
-                            floodfill.server.getRecords().containsKey(routingKey)
-                                    ? DirectoryReply.Answer.class
-                                    : DirectoryReply.NotReady.class);
+        assertThat(floodfill.server.findProblem()).contains("BUSY", "a heap of 17 MiB");
+        assertThat(floodfill.server.findLatestPublishTimeMillis())
+                .hasValue(records.get(0).getHeader().publishTimeMillis());
+        for (int index = 0; index < records.size(); index++) {
+            assertThat(fixture.query(floodfill, getRoutingKey(records.get(index))))
+                    .isInstanceOf(DirectoryReply.Busy.class);
+            assertThat(storeRecord(signRecord(index, SMALL_RECORD_BYTES))).isInstanceOf(DirectoryReply.Busy.class);
         }
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        fixture.assertFound(1, true);
+        assertThat(floodfill
+                        .host
+                        .getStorage()
+                        .getDurableEntries(Storage.Table.RECORDS)
+                        .values())
+                .containsExactlyInAnyOrderElementsOf(
+                        records.stream().map(SignedRecord::getBytes).toList());
+    }
+
+    @Test
+    void largerHeapServesAllRecordsAfterAllFloodfillsHadTooSmallAHeap() {
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        List<SignedRecord> records = putLargeRows(floodfills, 30);
+        restartFloodfills(MAX_BYTES * 10);
+        restartFloodfills(MAX_BYTES);
+        OperationResult resultWithSmallHeap = fixture.lookup();
+
+        restartFloodfills(MAX_BYTES * 10);
+
+        fixture.assertFound(1, true);
+        for (SignedRecord record : records) {
+            assertThat(fixture.query(floodfill, getRoutingKey(record)))
+                    .isInstanceOfSatisfying(
+                            DirectoryReply.Answer.class,
+                            answer -> assertThat(answer.stamp()).isEqualTo(record.getStamp()));
+        }
+        assertThat(resultWithSmallHeap).isInstanceOf(OperationResult.Busy.class);
+    }
+
+    @Test
+    void rowsThatDoNotFitAreDeletedAfterTheirRetentionAndTheReplicasResume() {
+        // More rows than one scan deletes.
+        putLargeRows(floodfills, 250);
+        restartFloodfills(MAX_BYTES * 100);
+        restartFloodfills(MAX_BYTES);
+        fixture.advanceTime(TestRecords.PARAMETERS.getLifetimeMillis(RecordType.SERVICE)
+                + 2 * TestRecords.PARAMETERS.maxClockSkewMillis()
+                - 16_000);
+        assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
+                .hasSize(250);
+
+        fixture.advanceTime(30_000);
+
+        assertThat(floodfill.host.getStorage().getDurableEntries(Storage.Table.RECORDS))
+                .isEmpty();
+        assertThat(floodfill.server.findProblem()).isNull();
+        assertThat(fixture.publish(1)).isInstanceOf(OperationResult.Saved.class);
+        fixture.assertFound(1, true);
     }
 
     private static void assertHasSpacePrice(DirectoryReply reply) {
