@@ -78,6 +78,7 @@ final class Parsers {
                     "core.catchup.Coverage#decode",
                     "core.floodfill.FetchQuery#decode",
                     "core.floodfill.CounterQuery#decode",
+                    "core.floodfill.ProofQuery#decode",
                     "core.floodfill.BucketDigests#read",
                     "core.floodfill.StampedKey#read",
                     "core.client.VersionMemory$Index#decode",

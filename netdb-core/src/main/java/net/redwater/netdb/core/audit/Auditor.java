@@ -23,6 +23,7 @@ import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Counter;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Metrics;
+import net.redwater.netdb.core.tunnel.SingleRequest;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import org.jspecify.annotations.Nullable;
 
@@ -214,12 +215,12 @@ public final class Auditor {
             AuditSuspects suspects, Map<Contact, AuditQuery> queries, Consumer<AuditRequest.Result> resultListener) {
         suspects.acquireQueries(queries.size(), () -> {
             queries.keySet().forEach(target -> queryCounter.increment());
-            new AuditRequest(poolFactory.get(), queries, result -> {
-                        if (result != null) {
-                            resultListener.accept(result);
-                        }
-                        scheduleTick();
-                    })
+            AuditRequest request = new AuditRequest(queries);
+            new SingleRequest(
+                            poolFactory.get(),
+                            request::createRequest,
+                            (tunnel, response) -> resultListener.accept(request.createResult(tunnel, response)),
+                            this::scheduleTick)
                     .start(environment.scheduler());
         });
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import net.redwater.netdb.core.attestation.Attester;
 import net.redwater.netdb.core.attestation.CrowdDetector;
 import net.redwater.netdb.core.attestation.KeyCapacity;
@@ -25,6 +26,7 @@ import net.redwater.netdb.core.routing.NetworkDefinition;
 import net.redwater.netdb.core.routing.RoutingKey;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.runtime.Storage;
+import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.RequestType;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class FloodfillServer implements RequestHandler {
             RequestType.RECONCILE,
             RequestType.FETCH,
             RequestType.WRITE_COUNT,
+            RequestType.PROOF,
             RequestType.MIGRATION,
             RequestType.ATTEST,
             RequestType.PROXY);
@@ -52,6 +55,7 @@ public final class FloodfillServer implements RequestHandler {
     private final Channel directChannel;
     private final LoadControl loadControl;
     private final StoreLimits limits;
+    private final Supplier<TunnelPool> poolFactory;
 
     private @Nullable Replica replica;
 
@@ -63,6 +67,7 @@ public final class FloodfillServer implements RequestHandler {
 
     private boolean hasRunBefore;
 
+    /** {@code poolFactory} returns a new pool that builds one tunnel. */
     public FloodfillServer(
             Environment environment,
             NetworkDefinition network,
@@ -70,7 +75,8 @@ public final class FloodfillServer implements RequestHandler {
             MembershipView membership,
             Channel directChannel,
             LoadControl loadControl,
-            StoreLimits limits) {
+            StoreLimits limits,
+            Supplier<TunnelPool> poolFactory) {
         this.environment = environment;
         this.network = network;
         this.identity = identity;
@@ -78,6 +84,7 @@ public final class FloodfillServer implements RequestHandler {
         this.directChannel = directChannel;
         this.loadControl = loadControl;
         this.limits = limits;
+        this.poolFactory = poolFactory;
     }
 
     /** {@code isFirstStart} is the host's evidence that this identity has never had a table. */
@@ -121,6 +128,7 @@ public final class FloodfillServer implements RequestHandler {
             case RECONCILE -> replica.reconciliationHandler.handleReconcile(request);
             case FETCH -> replica.reconciliationHandler.handleFetch(request);
             case WRITE_COUNT -> replica.counterHandler.handleRequest(request);
+            case PROOF -> replica.tunneledProofs.handleRequest(request);
             case MIGRATION -> replica.migration.handleRequest(request);
             default ->
                 throw new IllegalArgumentException("request type is " + type + ", expected one of " + REQUEST_TYPES);
@@ -168,6 +176,7 @@ public final class FloodfillServer implements RequestHandler {
         if (replica != null) {
             replica.readinessTracker.handleMembershipChange();
             replica.migration.handleMembershipChange();
+            replica.tunneledProofs.handleMembershipChange();
         }
     }
 
@@ -271,6 +280,8 @@ public final class FloodfillServer implements RequestHandler {
                         flooder,
                         announcer),
                 new CounterHandler(placement, diskVerifier),
+                new TunneledProofs(
+                        environment.withRandomStream("proofs"), membership, diskVerifier, antiEntropy, poolFactory),
                 new ReconciliationHandler(
                         environment,
                         network.parameters(),
@@ -292,5 +303,6 @@ public final class FloodfillServer implements RequestHandler {
             ProxyServer proxyServer,
             StoreHandler storeHandler,
             CounterHandler counterHandler,
+            TunneledProofs tunneledProofs,
             ReconciliationHandler reconciliationHandler) {}
 }

@@ -163,7 +163,8 @@ public final class RouterNode {
                 membership,
                 directChannel,
                 loadControl,
-                StoreLimits.ofHeap(options.maxRecordCount(), options.heapBytes()));
+                StoreLimits.ofHeap(options.maxRecordCount(), options.heapBytes()),
+                this::createSingleRequestPool);
         Environment clientEnvironment = environment.withRandomStream("client");
         clientFactory = new ClientFactory(
                 clientEnvironment,
@@ -211,7 +212,7 @@ public final class RouterNode {
                 network,
                 routerKey.getPosition(),
                 membership,
-                () -> auditPoolDecorator.apply(tunnelManager.createPool(PoolKind.AUDIT)),
+                () -> auditPoolDecorator.apply(createSingleRequestPool()),
                 this::getStoredRecords);
         networkIdExchange =
                 new NetworkIdExchange(environment, identity.encryptionKeyPair().getPublicKey(), parameters.networkId());
@@ -544,6 +545,10 @@ public final class RouterNode {
         exchange.registerHandler(
                 type,
                 WorkMetrics.meterHandler(environment.metrics(), type, interceptors.interceptHandler(type, handler)));
+    }
+
+    private TunnelPool createSingleRequestPool() {
+        return tunnelManager.createPool(PoolKind.SINGLE_REQUEST);
     }
 
     private TunnelPool createPool(PoolKind kind) {

@@ -18,7 +18,7 @@ public enum PoolKind {
     /** What a service's pool becomes on a path that is too slow for builds on demand. A renewal's retries outlast a tunnel. */
     STANDING_SERVICE(2, 2, 60_000),
     /** Builds one tunnel, for one request, after which the pool is closed. */
-    AUDIT(1, 1, 60_000);
+    SINGLE_REQUEST(1, 1, 60_000);
 
     private final int tunnelCount;
     private final int maxTunnelCount;

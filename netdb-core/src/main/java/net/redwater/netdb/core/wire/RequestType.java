@@ -15,6 +15,7 @@ public enum RequestType {
     PROXY(7),
     RETIREMENT(8),
     WRITE_COUNT(9),
+    PROOF(10),
 
     MIGRATION(15),
     // Membership: 16 to 31.
@@ -70,7 +71,12 @@ public enum RequestType {
 
     /** Returns whether the type may come through a tunnel. The handlers of all others rely on the sender's own address. */
     public boolean isRelayable() {
-        return this == LOOKUP || this == STORE || this == PROXY || this == RELAY_SAMPLE || this == RELAY_PING;
+        return this == LOOKUP
+                || this == STORE
+                || this == PROXY
+                || this == PROOF
+                || this == RELAY_SAMPLE
+                || this == RELAY_PING;
     }
 
     /** Returns whether the type may come through a bridge: what a router needs that serves no one. */

@@ -208,7 +208,14 @@ final class DirectoryFixture {
                     ClientLimits.DEFAULT);
             publisherFactory = new PublisherFactory(host.getEnvironment(), definition.parameters(), identity, factory);
             server = new FloodfillServer(
-                    host.getEnvironment(), definition, identity, this, channel, exchange.getLoadControl(), storeLimits);
+                    host.getEnvironment(),
+                    definition,
+                    identity,
+                    this,
+                    channel,
+                    exchange.getLoadControl(),
+                    storeLimits,
+                    () -> this);
             for (RequestType type : FloodfillServer.REQUEST_TYPES) {
                 exchange.registerHandler(
                         type,

@@ -33,7 +33,7 @@ class SenderAuthenticationTest {
     }
 
     @Test
-    void onlyLookupsStoresSamplesAndPingsComeThroughATunnel() {
+    void onlyLookupsStoresProofsSamplesAndPingsComeThroughATunnel() {
         for (RequestType type : RequestType.values()) {
             network.sendRelayed(createRequest(type));
         }
@@ -44,6 +44,7 @@ class SenderAuthenticationTest {
                         RequestType.LOOKUP,
                         RequestType.STORE,
                         RequestType.PROXY,
+                        RequestType.PROOF,
                         RequestType.RELAY_SAMPLE,
                         RequestType.RELAY_PING);
         assertThat(handledRequests)

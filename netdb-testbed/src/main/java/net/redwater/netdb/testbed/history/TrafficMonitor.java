@@ -94,7 +94,7 @@ final class TrafficMonitor {
             case LOOKUP, ATTEST, PROXY -> log.addAmount(TrafficCounter.LOOKUP_BYTES, wireBytes);
             case STORE -> log.addAmount(TrafficCounter.STORE_BYTES, wireBytes);
             case FLOOD -> log.addAmount(TrafficCounter.FLOOD_BYTES, wireBytes);
-            case RECONCILE, FETCH, RETIREMENT, WRITE_COUNT, MIGRATION ->
+            case RECONCILE, FETCH, RETIREMENT, WRITE_COUNT, PROOF, MIGRATION ->
                 log.addAmount(TrafficCounter.RECONCILIATION_BYTES, wireBytes);
             default -> {}
         }

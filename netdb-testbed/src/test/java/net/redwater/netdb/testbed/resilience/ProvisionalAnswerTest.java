@@ -23,7 +23,6 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.FailureRate;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,7 +118,6 @@ class ProvisionalAnswerTest {
     }
 
     @Test
-    @KnownIssue(bug = "440", failure = "lookup after the removal of the holder")
     void removalOfTheLastHolderGivesNoStaleAnswer() {
         RestoredNetwork restored = restoreAllButOneFloodfill();
         SimulatedRouter reader = restored.getReaders().get(0);
