@@ -240,6 +240,14 @@ final class ReadTally {
                         .isLive(context.environment().clock());
     }
 
+    /** Returns whether the newest record was live at the start, and expires before the lookup's timeout. */
+    boolean expiresDuringLookup() {
+        SignedRecord record = getNewestRecord();
+        return record != null
+                && !record.getHeader().isExpired(startWallMillis)
+                && record.getHeader().isExpired(startWallMillis + AttemptScheduler.OPERATION_TIMEOUT_MILLIS);
+    }
+
     /** Returns whether {@code replica} sent what no honest one would. A future date may be this clock's error. */
     boolean isProvenFaulty(Contact replica) {
         DirectoryReply reply = replies.findReply(replica);
