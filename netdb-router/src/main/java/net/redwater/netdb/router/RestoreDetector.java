@@ -11,14 +11,15 @@ import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.router.config.PrivateFiles;
 
 /**
- * Detects a restore of the whole data directory, which no file in it can show. A clean stop notes the highest version of the router's own
- * record and of its run marker, so a higher one in the network proves that the router has run since. A crash leaves no note, and raises no false alarm.
+ * Detects a restore of the whole data directory, which no file in it can show. Each version of the router's own record and of its run marker
+ * is in {@code state.db} before it is sent, so a higher one in the network proves that the router has run since. A clean stop also notes the
+ * highest one in a file, which covers a database that is lost or has failed its writes.
  */
 final class RestoreDetector implements AutoCloseable {
     private final Path file;
 
-    /** 0 if the last run has left no note. */
-    private final long stopVersion;
+    /** The highest version that the earlier runs on this disk have sent, or 0 if that is unknown. */
+    private long previousVersion;
 
     private final VersionBound ownRecord = new VersionBound();
     private final VersionBound runMarker = new VersionBound();
@@ -30,7 +31,7 @@ final class RestoreDetector implements AutoCloseable {
         String text = Files.notExists(file)
                 ? ""
                 : Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        stopVersion = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+        previousVersion = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
         if (isFirstStart) {
             ownRecord.recordNewestVersion(1);
         }
@@ -39,6 +40,11 @@ final class RestoreDetector implements AutoCloseable {
                 channel.truncate(0).force(true);
             }
         }
+    }
+
+    /** {@code version} is the highest one in {@code state.db}, or 0. Call it before the first lookup. */
+    void recordStoredVersion(long version) {
+        previousVersion = Math.max(previousVersion, version);
     }
 
     /** Returns the observer for each publish of the router's own record. It runs on the loop. */
@@ -61,15 +67,15 @@ final class RestoreDetector implements AutoCloseable {
         }
     }
 
-    boolean hasStopVersion() {
-        return stopVersion != 0;
+    boolean hasPreviousVersion() {
+        return previousVersion != 0;
     }
 
     /** {@code previousRecord} is the result of a lookup of the router's own record or run marker, before this run has replaced it. */
     boolean isRestoreProven(OperationResult previousRecord) {
-        return hasStopVersion()
+        return hasPreviousVersion()
                 && previousRecord instanceof OperationResult.Found found
-                && found.record().getHeader().version() > stopVersion;
+                && found.record().getHeader().version() > previousVersion;
     }
 
     /** Runs after the loop has stopped. */
@@ -106,7 +112,7 @@ final class RestoreDetector implements AutoCloseable {
             if (isConfirmed) {
                 return highestVersion;
             }
-            return hasStopVersion() ? Math.max(stopVersion, highestVersion) : 0;
+            return hasPreviousVersion() ? Math.max(previousVersion, highestVersion) : 0;
         }
     }
 }

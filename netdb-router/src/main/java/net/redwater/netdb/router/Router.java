@@ -170,13 +170,14 @@ public final class Router implements AutoCloseable {
         }
         socket.followAddresses(environment.scheduler(), node::getAdvertisedEndpoints);
         node.runOnFirstTable(resources::deleteFirstStartMarker);
+        RunMarker runMarker = node.createRunMarker();
+        resources.recordStoredVersion(Math.max(node.getLastOwnVersion(), runMarker.getLastVersion()));
         if (resources.needsPreviousRecord() || options.needsPreviousRecord()) {
             node.lookupPreviousRecord(options.needsPreviousRecord(), result -> {
                 resources.handlePreviousRecord(result);
                 options.handlePreviousRecord(result);
             });
         }
-        RunMarker runMarker = node.createRunMarker();
         if (!resources.isFirstStart()) {
             runMarker.replaceRecord(
                     resources::handlePreviousRunMarker,

@@ -130,6 +130,10 @@ final class RouterResources implements AutoCloseable {
                 registryStorage, loop.getCrypto(), () -> RollbackDetector.reportLoss(directoryPath));
     }
 
+    void recordStoredVersion(long version) {
+        restoreDetector.recordStoredVersion(version);
+    }
+
     PublishObserver createOwnPublishObserver() {
         return restoreDetector.createObserver();
     }
@@ -140,7 +144,7 @@ final class RouterResources implements AutoCloseable {
 
     /** Returns whether the router's record in the network must be passed to {@link #handlePreviousRecord} before it is replaced. */
     boolean needsPreviousRecord() {
-        return hadRegistrations && restoreDetector.hasStopVersion();
+        return hadRegistrations && restoreDetector.hasPreviousVersion();
     }
 
     /** Reports a restore of the whole directory, if a service was ever registered in it. */

@@ -12,12 +12,13 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.router.config.ServiceKeyFile;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router whose {@code state.db} is restored or deleted keeps its confirmed changes, or reports their loss. */
 @Timeout(120)
@@ -30,6 +31,7 @@ class RestoredStateTest {
 
     private final String routerName = "router" + routerCount++;
     private final Path stateFile = directory.resolve(routerName).resolve("state.db");
+    private final Path stopFile = stateFile.resolveSibling("last-stop");
     private final Path alarmFile = stateFile.resolveSibling("services.lost");
 
     @BeforeAll
@@ -72,10 +74,15 @@ class RestoredStateTest {
         assertLossIsReported();
     }
 
-    @Test
-    void restoreOfTheWholeDirectoryIsReported() throws IOException {
+    /** A snapshot of a running router differs from a stopped router's directory by its empty {@code last-stop}. */
+    @ParameterizedTest(name = "snapshot of a running router: {0}")
+    @ValueSource(booleans = {false, true})
+    void restoreOfTheWholeDirectoryIsReported(boolean isSnapshot) throws IOException {
         registerServices("a");
         setOption("old");
+        if (isSnapshot) {
+            Files.write(stopFile, new byte[0]);
+        }
         Map<Path, byte[]> backup = readFiles();
         registerServices("b");
         setOption("new");
@@ -92,31 +99,19 @@ class RestoredStateTest {
         }
     }
 
-    @Test
-    void restartsAreNotReportedAsARestore() throws IOException {
+    @ParameterizedTest(name = "after crashes: {0}")
+    @ValueSource(booleans = {false, true})
+    void restartsAreNotReportedAsARestore(boolean isCrash) throws IOException {
         registerServices("a");
         for (int startCount = 0; startCount < 4; startCount++) {
+            if (isCrash) {
+                Files.write(stopFile, new byte[0]);
+            }
             setOption("value" + startCount);
             network.startRouter(routerName).close();
         }
 
         assertThat(alarmFile).doesNotExist();
-    }
-
-    @Test
-    @KnownIssue(bug = "16", failure = "problems after the loss")
-    void restoreOfASnapshotOfARunningRouterIsReported() throws IOException {
-        registerServices("a");
-        Path countFile = stateFile.resolveSibling("services.changes");
-        byte[] stateBackup = Files.readAllBytes(stateFile);
-        byte[] countBackup = Files.readAllBytes(countFile);
-        registerServices("b");
-
-        Files.write(stateFile, stateBackup);
-        Files.write(countFile, countBackup);
-        Files.write(stateFile.resolveSibling("last-stop"), new byte[0]);
-
-        assertLossIsReported();
     }
 
     @Test

@@ -53,9 +53,11 @@ final class DirectLookup {
             return createFirstRequest(attempt, groups, timeoutMillis);
         }
         // If no answer is missing, the last one came while it could not end the lookup, as with an unverified clock.
-        // A search for missing replicas takes seconds, in which the others may get the renewal of a record that expires.
-        boolean asksAll =
-                rolledBack || (tally.isProvisional(groups) && tally.expiresDuringLookup()) || groups.getMembers().stream().noneMatch(member -> tally.isMissing(groups, member));
+        // A search for missing replicas takes seconds, in which the others may get the renewal of a record that
+        // expires.
+        boolean asksAll = rolledBack
+                || (tally.isProvisional(groups) && tally.expiresDuringLookup())
+                || groups.getMembers().stream().noneMatch(member -> tally.isMissing(groups, member));
         // A last relay fetches only the first attachments that are offered, so fast Sybils can displace the seniors'
         // record. Lost attempts do not count, or a broken tunnel could take every turn of one kind.
         boolean seniorsOnly = responseCount % 2 == 0

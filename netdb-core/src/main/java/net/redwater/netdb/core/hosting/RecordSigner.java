@@ -80,6 +80,11 @@ final class RecordSigner {
         return versionSlot.getHighestGeneration();
     }
 
+    /** Writes the version of {@code record}. For a router's record, the caller must do this in the task that has signed it. */
+    void saveVersion(SignedRecord record, Storage.WriteCallback callback) {
+        versionSlot.saveVersion(record, callback);
+    }
+
     /** Signs a router's record with a version above every known one (R1). */
     SignedRecord signRouterRecord(byte[] body) {
         long nowMillis = getPublishTimeMillis();
@@ -207,8 +212,10 @@ final class RecordSigner {
         signedRank = rank;
         SignedRecord record = SignedRecord.sign(
                 environment.crypto(), parameters, owner, rank, isRetained, publishTimeMillis, getRewindMillis(), body);
-        // The publish need not wait for this write: if it is lost, the replicas show the higher rank.
-        versionSlot.saveVersion(record, Storage.WriteCallback.NONE);
+        if (owner instanceof ServiceIdentity) {
+            // The publish need not wait for this write: if it is lost, the replicas show the higher rank.
+            saveVersion(record, Storage.WriteCallback.NONE);
+        }
         return record;
     }
 }

@@ -356,6 +356,11 @@ public final class RouterNode {
         clientFactory.createDirectClient(exchange.getDirectChannel()).lookup(routerKey, callback);
     }
 
+    /** Returns the last version of this router's record that was signed on this disk, or 0. */
+    public long getLastOwnVersion() {
+        return ownRecord.getLastVersion();
+    }
+
     public RunMarker createRunMarker() {
         return new RunMarker(
                 environment, identity, clientFactory, publisherFactory, exchange.getDirectChannel(), presence);

@@ -28,6 +28,8 @@ public final class RunMarker {
     private final PublisherFactory publisherFactory;
     private final Channel channel;
     private final Presence presence;
+    private final Publisher publisher;
+    private PublishObserver observer = new PublishObserver(record -> {}, result -> {});
 
     RunMarker(
             Environment environment,
@@ -42,10 +44,16 @@ public final class RunMarker {
         this.channel = channel;
         this.presence = presence;
         identity = deriveIdentity(environment.crypto(), routerIdentity);
+        publisher = publisherFactory.createDirectPublisher(identity, channel, next -> observer.andThen(next));
     }
 
     public static RouterIdentity deriveIdentity(CryptoSuite crypto, RouterIdentity routerIdentity) {
         return RouterIdentity.derive(crypto, crypto.deriveKey(routerIdentity.seed(), "netdb run marker"));
+    }
+
+    /** Returns the last version that was signed on this disk, or 0. */
+    public long getLastVersion() {
+        return publisher.getLastVersion();
     }
 
     public void lookupRecord(Consumer<OperationResult> callback) {
@@ -56,9 +64,9 @@ public final class RunMarker {
      * Looks the marker up, and then replaces it. A version above the one on this disk is that of a later run, which may have replaced any
      * stored save. Call it before {@link RouterNode#start}: the router's record must wait if the result moves a service.
      */
-    public void replaceRecord(Consumer<OperationResult> previousCallback, PublishObserver observer) {
-        Publisher publisher = publisherFactory.createDirectPublisher(identity, channel, observer::andThen);
-        long storedVersion = publisher.getLastVersion();
+    public void replaceRecord(Consumer<OperationResult> previousCallback, PublishObserver newObserver) {
+        observer = newObserver;
+        long storedVersion = getLastVersion();
         boolean pausesPublishing = publisherFactory.hasStoredServiceSchedule();
         if (pausesPublishing) {
             presence.pausePublishing();
@@ -69,7 +77,7 @@ public final class RunMarker {
                 publisherFactory.discardStoredSchedules();
             }
             previousCallback.accept(previous);
-            publishUntilSaved(publisher);
+            publishUntilSaved();
         });
     }
 
@@ -90,7 +98,7 @@ public final class RunMarker {
                         }));
     }
 
-    private void publishUntilSaved(Publisher publisher) {
+    private void publishUntilSaved() {
         RouterRecord record = new RouterRecord(identity.encryptionKeyPair().getPublicKey(), null, false, Map.of());
         publisher.keepAlive(() -> record, new PublicationListener() {
             @Override

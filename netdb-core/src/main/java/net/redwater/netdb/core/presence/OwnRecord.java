@@ -42,6 +42,10 @@ public final class OwnRecord {
         isFirstRecord = true;
     }
 
+    public long getLastVersion() {
+        return publisher.getLastVersion();
+    }
+
     /** Replaces the record that is kept alive. {@code resultListener} gets the result of each of its publishes. */
     void publishRecord(RouterRecord record, Cause cause, Consumer<OperationResult> resultListener) {
         pendingLookup.cancel();

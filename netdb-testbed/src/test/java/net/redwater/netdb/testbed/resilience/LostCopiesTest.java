@@ -158,6 +158,27 @@ class LostCopiesTest {
                 .allSatisfy(relay -> assertFound(relay, service, secondBody));
     }
 
+    @Test
+    @KnownIssue(bug = "22", failure = "lookup on the side without a holder")
+    void restoredReplicasThatAreCutOffBeforeTheHoldersReturnGiveNoStaleAnswer() {
+        List<SimulatedRouter> holders = replicas.subList(6, 8);
+        List<SimulatedRouter> restored =
+                floodfills.stream().filter(router -> !holders.contains(router)).toList();
+        List<Integer> backupIds = saveFirstVersionAndBackUp(restored);
+        assertSaved(host, service, secondBody);
+        host.crash();
+        holders.forEach(holder -> holder.setPaused(true));
+        restoreBackups(restored, backupIds);
+        List<SimulatedRouter> side = new ArrayList<>(replicas.subList(0, 6));
+        side.addAll(network.getRouters()
+                .subList(FLOODFILL_COUNT, network.getRouters().size()));
+        network.partitionRouters(side);
+        holders.forEach(holder -> holder.setPaused(false));
+        network.advanceTime(5000);
+
+        assertSecondVersionOrUnavailable("lookup on the side without a holder");
+    }
+
     @ParameterizedTest(name = "the holders return after {0} s")
     @ValueSource(ints = {21, 29, 37})
     void restoredNetworkGivesNoStaleAnswerFiveSecondsAfterTheLastHoldersReturn(int outageSeconds) {

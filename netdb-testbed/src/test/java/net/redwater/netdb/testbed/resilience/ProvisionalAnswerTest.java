@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.Channel;
+import net.redwater.netdb.core.exchange.RequestHandler;
 import net.redwater.netdb.core.node.Interceptors;
 import net.redwater.netdb.core.record.ReaderPolicy;
 import net.redwater.netdb.core.record.RecordKey;
@@ -19,6 +20,7 @@ import net.redwater.netdb.core.record.ServiceRecord;
 import net.redwater.netdb.core.runtime.Environment;
 import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.core.wire.Endpoint;
+import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
@@ -36,6 +38,9 @@ class ProvisionalAnswerTest {
     private final Set<Map.Entry<Integer, Endpoint>> failedLinks = new HashSet<>();
 
     private final Map<Integer, TunnelPool> latestPoolsByRouterIndex = new HashMap<>();
+
+    /** A proof makes all lookups UNAVAILABLE, so the tests of the readers' search would pass without any search. */
+    private boolean deliversProofs;
 
     @Test
     void firstPublishesAreSavedOnSlowLinksWhileOneFloodfillIsDown() {
@@ -117,9 +122,11 @@ class ProvisionalAnswerTest {
         }
     }
 
-    @Test
-    void removalOfTheLastHolderGivesNoStaleAnswer() {
-        RestoredNetwork restored = restoreAllButOneFloodfill();
+    @ParameterizedTest(name = "links with a round trip of {0} ms")
+    @ValueSource(ints = {4, 400})
+    void removalOfTheLastHolderGivesNoStaleAnswer(int rttMillis) {
+        deliversProofs = true;
+        RestoredNetwork restored = restoreAllButOneFloodfill(startNetwork(rttMillis / 2, rttMillis));
         SimulatedRouter reader = restored.getReaders().get(0);
         restored.network.runUntil(
                 () -> reader.getNode().getMembership().getTable().size() < FLOODFILL_COUNT, 180_000);
@@ -188,6 +195,11 @@ class ProvisionalAnswerTest {
                     @Override
                     public Interceptors createInterceptors(int routerIndex, Environment environment) {
                         return new Interceptors() {
+                            @Override
+                            public RequestHandler interceptHandler(RequestType type, RequestHandler handler) {
+                                return type != RequestType.PROOF || deliversProofs ? handler : request -> {};
+                            }
+
                             @Override
                             public TunnelPool interceptPool(TunnelPool pool, Channel directChannel) {
                                 latestPoolsByRouterIndex.put(routerIndex, pool);

@@ -40,6 +40,28 @@ class RunMarkerTest {
         assertThat(signedVersions).isNotEmpty().allMatch(version -> version > previousVersion);
     }
 
+    @Test
+    void versionIsDurableWhenItsStoreBegins() {
+        List<Integer> backupIds = new ArrayList<>();
+        host.start();
+        host.getNode()
+                .createRunMarker()
+                .replaceRecord(
+                        previousMarkers::add,
+                        new PublishObserver(
+                                record -> {
+                                    signedVersions.add(record.getHeader().version());
+                                    backupIds.add(host.createBackup());
+                                },
+                                result -> {}));
+        network.runUntil(() -> !backupIds.isEmpty(), 30_000);
+
+        host.restoreBackup(backupIds.get(0));
+        host.start();
+
+        assertThat(host.getNode().createRunMarker().getLastVersion()).isEqualTo(signedVersions.get(0));
+    }
+
     private void restartAndReplaceMarker() {
         host.crash();
         host.start();
