@@ -84,6 +84,9 @@ Each row has two histories that look the same to the routers named. The first de
 | Restarted replicas, their observers and the reader | Version 1 is the newest. 5 replicas restart with their disks, and 2 are cut off. Promise 1 demands version 1. | Version 2 was saved while the replicas reached no other floodfill, and one of them missed it. 5 are restored, and the 2 holders are cut off. | `youngBackupsGiveNoStaleAnswerIfTheReplicasReachedNoOtherFloodfill` |
 | The reader and all floodfills | Version 1 is the newest. All stop, their directories are moved, and they start. Promise 1 demands version 1. | Version 2 was saved and read between the copy and the start. | `restoredReaderAcceptsNoOlderVersion` |
 
+Random seed 40001867 is the first row with a partition. 7 of 10 floodfills are restored while the other 3 are paused, and 4 of the 7 are cut off 0.8 s before those resume. The 12 stale answers go to readers on that side, which never
+reaches a holder. The checker reports them, because it counts a holder as reachable once that runs on any side (`restoredReplicasThatAreCutOffBeforeTheHoldersReturnGiveNoStaleAnswer`).
+
 A file's inode or birth time would show the copy, but both histories have one. Even a reader that knows of its restore cannot know whether it had seen a later
 version, so it would have to refuse every record from before its start. If any observer keeps its disk, the second history now ends `UNAVAILABLE`.
 
@@ -107,4 +110,4 @@ does not separate the histories either: several of those tests pause the survivo
 
 ## Tests
 
-`LostCopiesTest`, which has the three expected failures too, and the tests named above.
+`LostCopiesTest`, which has the four expected failures too, and the tests named above.

@@ -1,4 +1,4 @@
-# Bug 440: answers are stale once restored floodfills have removed the last holders (open)
+# Bug 440: answers are stale once restored floodfills have removed the last holders
 
 **Found by** a model tester, on unchanged router processes of 61c2c3a4. It is a case of [bug 22](22-restores-and-lost-copies.md) that the documents described too favorably.
 
@@ -7,12 +7,18 @@ the holders after 72 and 82 s. From then on 30 of 42 lookups were stale and conf
 
 **Cause.** Answers are provisional only for a current replica, and readers ask only those. To the 6, this history equals a restart with kept disks and 2 crashed replicas, in which promise 1 demands an answer.
 
-**No fix was built.** These were considered:
+**Options.**
 
 | Option | Objection |
 |---|---|
 | The replicas refuse, or do not remove a replica that they have not heard since their restart | The first fails lookups inside promise 1. The second keeps crashed floodfills listed for a retention after every restart of the network, with slow lookups and less tolerance of faults. |
 | Readers ask removed replicas that a provisional answer names | Readers that joined later have no contact for them, and a removed floodfill answers `NOT_READY` once it knows of its removal. |
-| The holders send the tokens that prove the rollback through a tunnel | Tokens count whoever sends them, so this would give `UNAVAILABLE`. It needs a tunnel pool for the floodfill role, and requests to every silent peer through it. It is the most promising option. |
+| The holders send the tokens that prove the rollback through a tunnel | Tokens count whoever sends them, so this would give `UNAVAILABLE`. It needs a tunnel pool for the floodfill role, and requests to every silent peer through it. Built. |
 
-**Test.** `ProvisionalAnswerTest.removalOfTheLastHolderGivesNoStaleAnswer`, expected to fail.
+**Fix.** While a floodfill is isolated, `TunneledProofs` builds one tunnel about every 10 s, and sends up to 32 peers their tokens. Only a floodfill that most others cannot reach is removed, so a single crash causes no such traffic.
+No rule changes: `LateProofModelTest` already delivers proofs in every order.
+
+**Cost.** Up to about 3 queries a second from each isolated floodfill. Readers that found the saved version through provisional answers now get `UNAVAILABLE` once the proofs have arrived.
+With over 32 peers, the proofs take several rounds, and can come after the removal. It has not run on router processes.
+
+**Test.** `ProvisionalAnswerTest.removalOfTheLastHolderGivesNoStaleAnswer`. The other tests of that class discard proofs, since those would let them pass without a reader's search.

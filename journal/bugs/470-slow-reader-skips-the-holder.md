@@ -26,8 +26,20 @@ Refusing the provisional read would fail lookups inside promise 1, where the mis
 | 300 to 600 ms | 28, then 22 | 4,796 ms, then 7,651 | 161, then 221 |
 
 Random seed 856 restores 4 of 5 floodfills while the fifth is paused for 30 s, so that no reader can reach a holder (bug 22). With three seeds of that scenario, 604155f5 gives 194 wrong answers, 34 of them
-`NOT_FOUND`, and 115 failed lookups. The build with this fix gives 205, 116 and 194. The likely cause is that lookups now wait longer, until the restored record has expired; that was not traced or bisected.
+`NOT_FOUND`, and 115 failed lookups. The build with this fix gives 205, 116 and 194.
 
-**Still open.** In the failing run the pool had shrunk to 2 tunnels, neither of which reached the holder; why was not traced. By calculation, tunnels of over 2.7 s leave no time for a search.
+**That regression.** The search took until the timeout, and asked only the missing replicas. So a lookup kept answers for 9 s, in which the restored record expired, although its host had meanwhile saved a renewal on those same replicas.
+Now the search asks all replicas again if the newest record expires within the lookup's timeout. The same scenario with seeds 856 to 864, about 18,000 lookups:
+
+| Build | Stale | False `NOT_FOUND` | Failed lookups |
+|---|---|---|---|
+| With the fix above reverted | 483 | 122 | 515 |
+| With it | 313 | 274 | 737 |
+| And asking all replicas again | 274 | 137 | 573 |
+
+Two alternatives were rejected by reading. Ending the search before the expiry only turns a false `NOT_FOUND` into a stale answer. `UNAVAILABLE` for a record that expires during the search breaks the availability of lookups
+of a service that has really lapsed. No reader can reach a holder in this scenario, so the remaining answers are [bug 22](22-restores-and-lost-copies.md).
+
+**Still open,** until [the holder's proofs](440-stale-after-removal-of-holders.md) arrive. In the failing run the pool had shrunk to 2 tunnels, neither of which reached the holder; why was not traced. By calculation, tunnels of over 2.7 s leave no time for a search.
 
 **Not traced.** On loopback, the same tester saw 1 of 6 readers, and 2 of 20 identities in another run, get stale answers for nearly every key. That fits pools in which no tunnel can ask the holder, but the paths were not inspected.

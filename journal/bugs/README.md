@@ -198,7 +198,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 341: a reader with provisional answers does not ask the missing replica through its first tunnel](341-first-tunnel-skips-the-holder.md)
 - [Bug 342: a restart of a restored replica ends its provisional answers](342-restart-clears-provisional-mark.md)
 - [Bug 420: a declared recovery left the network unavailable for a retention](420-recovery-leaves-network-unavailable.md)
-- [Bug 440: answers are stale once restored floodfills have removed the last holders (open)](440-stale-after-removal-of-holders.md)
+- [Bug 440: answers are stale once restored floodfills have removed the last holders](440-stale-after-removal-of-holders.md)
 - [Bug 400: an expired, unsaved delegated version erased the master key's confirmed save](400-unsaved-version-erases-master-save.md)
 - [Bug 410: `publish --keep-alive --widen-readers` readmitted a removed client when its router restarted](410-reconnection-renews-widening.md)
 - [Bug 411: `netdb publish` counted an entry point's duration from the system clock](411-duration-by-the-system-clock.md)
@@ -220,6 +220,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 501: two changes of readers do not tie one clock skew before a delegation's expiry](501-changes-at-a-delegation-expiry.md)
 - [Bug 502: a renewal replaces the master key's concurrent removal of a client after a record of that key](502-renewal-passes-a-master-removal.md)
 - [Bug 510: lookups fail after the founders lose their disks (open)](510-lookups-fail-after-erased-founders.md)
+- [Bug 520: publishes fail after most floodfills undo a backward clock step (open)](520-publishes-after-an-undone-step.md)
 - [Bug 521: a publish's lookup leaves its store too little time (open)](521-lookup-leaves-too-little-time.md)
 - [Bug 522: a deferred store misses the save of a later version](522-deferred-store-misses-a-later-save.md)
 - [Bug 542: a replica misses a store, and readers need a second attempt](542-missed-store.md)
@@ -229,7 +230,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 780: the replay filter drops a new store, and readers need a second attempt](780-replay-false-positives.md)
 - [Bug 830: silent and removed replicas together leave no read (open)](830-silent-and-removed-replicas.md)
 - [Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (open)](900-captured-late-proxies.md)
-- [Bug 920: a floodfill restarts with a smaller heap than its data needs (partly fixed)](920-reduced-heap.md)
+- [Bug 920: a floodfill restarts with a smaller heap than its data needs](920-reduced-heap.md)
 - [Bug 930: a source's later restore revoked a catch-up](930-later-restore-revokes-catch-up.md)
 - [Bug 940: honest floodfills with full stores failed audits](940-full-stores-failed-audits.md)
 - [Bug 960: a new delegation beside silent replicas stops the service (open)](960-narrow-claim-retires-keys.md)

@@ -146,6 +146,26 @@ class WeakReadTest {
     }
 
     @Test
+    void provisionalReadFindsTheRenewalOfARecordThatExpiresDuringItsSearch() {
+        fixture.advanceTime(firstRecord.getHeader().expiresAtMillis() - fixture.getWallMillis() - 20_000);
+        assertThat(fixture.publish(2)).isInstanceOf(OperationResult.Saved.class);
+        fixture.advanceTime(firstRecord.getHeader().expiresAtMillis() - fixture.getWallMillis() - ATTEMPT_MILLIS);
+        byte[] answer = new DirectoryReply.Answer(firstRecord.getStamp(), fixture.getWallMillis())
+                .withProvisional(true)
+                .encode();
+        crashReplicas(List.of(groups.senior().get(7)));
+        // Each replica shows the renewal only after its first answer.
+        for (DirectoryFixture.Router router : fixture.floodfills.values()) {
+            router.handlerOverrides.put(RequestType.LOOKUP, request -> {
+                router.handlerOverrides.clear();
+                request.reply(answer, firstRecord.getBytes());
+            });
+        }
+
+        assertFindsSecondRecord();
+    }
+
+    @Test
     void keyWithoutAQuorumGetsOneAttemptPerTunnelAndOneBeforeTheDeadline() {
         crashAllButThreeReplicas();
 

@@ -22,6 +22,7 @@ import net.redwater.netdb.core.tunnel.TunnelPool;
 import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -54,6 +55,12 @@ class ExplorationRegressionTest {
     @Test
     void publishJustAfterASharedBackwardStepIsSaved() {
         assertThat(ScenarioExplorer.checkSeed(6124)).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(bug = "520", failure = "no save for")
+    void publishAfterAPauseAndAnUndoneStepIsSaved() {
+        assertThat(ScenarioExplorer.checkSeed(40_000_012)).isEmpty();
     }
 
     @Test
