@@ -276,7 +276,13 @@ class ServiceRegistryTest {
     @Test
     void updateWithTheRegisteredButRetiredKeyChangesNothing() throws IOException {
         assertSaved(registerService(delegated, 1));
-        withdrawOnOtherHost();
+        long version = withdrawOnOtherHost().version();
+        // The host signs at once. A replica that has only the withdrawal's claim would make the update unavailable.
+        LoopbackNetwork.waitUntil(
+                "every replica has the withdrawal",
+                () -> network.getFounders().stream()
+                        .allMatch(founder -> RouterInternals.hasStoredVersion(
+                                founder, master.address().key(), version)));
 
         assertRejected(registerService(delegated, 2), RejectionReason.DELEGATION_SUPERSEDED);
 
@@ -394,16 +400,10 @@ class ServiceRegistryTest {
         return lastResult.get().orElseThrow();
     }
 
-    /** A save needs only a quorum. A replica that has only the withdrawal's claim makes a retired key's update unavailable, not rejected. */
-    private void withdrawOnOtherHost() {
+    private PublishResult.Saved withdrawOnOtherHost() {
         PublishResult result = network.getFounders().get(0).withdraw(master).join();
         assertSaved(result);
-        long version = ((PublishResult.Saved) result).version();
-        LoopbackNetwork.waitUntil(
-                "every replica has the withdrawal",
-                () -> network.getFounders().stream()
-                        .allMatch(founder -> RouterInternals.hasStoredVersion(
-                                founder, master.address().key(), version)));
+        return (PublishResult.Saved) result;
     }
 
     private void restartHost() throws IOException {
