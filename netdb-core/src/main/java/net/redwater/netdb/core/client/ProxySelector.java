@@ -23,7 +23,10 @@ final class ProxySelector {
     /** The factor on the range of ranks to draw from, for each BUSY. More proxies lengthen everyone's batch window. */
     private static final double WIDENING_PER_BUSY = 2;
 
-    /** The last spare comes from this multiple of the range, in case the crowd has outgrown the range. */
+    /**
+     * The last spare of a small crowd comes from this multiple of the range, in case the crowd has outgrown the range. That of a large
+     * one does not: slow replicas make its proxies late, and each further proxy would add its batches to their load.
+     */
     private static final int OVERFLOW_FACTOR = 4;
 
     /** In a larger crowd a redundant proxy would take bandwidth and processor time that others need. */
@@ -101,7 +104,8 @@ final class ProxySelector {
         askedProxies.addAll(selected);
         int selectedCount = selected.size();
         selected.addAll(drawProxies(getPrefix(ranking, range), 1, isEligible));
-        selected.addAll(drawProxies(ranking, 1, isEligible));
+        selected.addAll(drawProxies(
+                proxyCount > MAX_SMALL_CROWD_PROXY_COUNT ? getPrefix(ranking, range) : ranking, 1, isEligible));
         return new Selection(
                 selected.subList(0, selectedCount), selected.subList(selectedCount, selected.size()), range);
     }

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.redwater.netdb.core.attestation.ProxyRanking;
 import net.redwater.netdb.core.client.AttemptScheduler;
+import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.exchange.IncomingRequest;
 import net.redwater.netdb.core.exchange.Response;
 import net.redwater.netdb.core.wire.RequestType;
 import net.redwater.netdb.testing.FailureRate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A network with more floodfills than a crowd uses as proxies. */
 class ProxyRangeTest extends ProxyTestBase {
@@ -50,6 +54,27 @@ class ProxyRangeTest extends ProxyTestBase {
                     .isNotInstanceOfAny(OperationResult.Unavailable.class, OperationResult.Busy.class);
             assertFound(result, 1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, true", "65, false"})
+    void onlySparesOfASmallCrowdExceedItsRange(int proxyCount, boolean expectedOverflow) {
+        fixture.publish(1);
+        referral = new Referral(proxyCount, 100);
+        keepKeyHot();
+        List<DirectoryClient> readers = IntStream.range(0, 30)
+                .mapToObj(index -> createClient("reader " + index))
+                .toList();
+        readers.forEach(this::lookup);
+        List<IncomingRequest> overflowQueries = new ArrayList<>();
+        overrideHandlers(ranking.subList(0, proxyCount), RequestType.PROXY, request -> {});
+        overrideHandlers(ranking.subList(proxyCount, ranking.size()), RequestType.PROXY, overflowQueries::add);
+
+        readers.forEach(reader -> reader.lookup(fixture.records.service.address(), result -> {}));
+        // Attempts use the late order from 3 s on.
+        fixture.advanceTime(2900);
+
+        assertThat(!overflowQueries.isEmpty()).isEqualTo(expectedOverflow);
     }
 
     @Test
