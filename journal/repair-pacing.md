@@ -45,3 +45,5 @@ Pacing only the sessions whose range had widened gave 0, 10 and 3 violations bes
 
 In a profile of the paced code, digests, listings and their filtering still take about 40% of the Java samples after the healing. Every peer lists the same missing versions, because one difference lists
 a sixteenth of the store. Listing from one peer first is the next thing to try.
+
+The pacer once [prolonged the overload](bugs/691-late-proxies.md#the-origin-of-those-loads-a-paced-catch-up) that it reacts to. Retries that a gap refuses now bring the next fetch forward.

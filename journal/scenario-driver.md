@@ -42,6 +42,7 @@ and a partial report 8 KB.
 | `hot-key-capacity.toml` | 3,000 | Up to 20,000 lookups a second of one key, on floodfills with 128 KB/s |
 | `hot-key-step.toml` | 3,000 | The same floodfills, and one step from 20 to 13,000 lookups a second |
 | `sudden-crowd.toml` | 20,000 | One step to 18,000 lookups a second of a cold key, on one-core hosts |
+| `promoted-seniors.toml` | 1,200 | Sybils take such a key, and new members of its senior group must catch up |
 | `captured-hot-key.toml`, `captured-region.toml` | 4,000; 3,000 | Sybils take a hot key whose seniors have no spare member; alone, and among other keys |
 | `hot-key-overload.toml` | 200 | A crowd and a surge of stores that fill all floodfills, a fifth of which are hostile |
 | `hot-key-processor.toml` | 6,000 | One step to 2,000 lookups a second of one key, for the [processor model](../docs/simulator.md#processors) |

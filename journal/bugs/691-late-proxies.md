@@ -79,3 +79,36 @@ more often. A host without the reserve to receive those stays saturated for 5 to
 **Two attempts in turn for every cold key behind the Sybils,** which leaves the p99 near 1,200 ms on real machines. A client could see the cluster in its table and send both at once. That was not built, because it doubles the queries to the witnesses.
 
 **On real machines these changes did not suffice:** [the next run](../where-the-time-goes.md#500-one-core-machines-again) failed 10,834 lookups in 65 s, and shows two loads that these scenarios lack.
+
+## The origin of those loads: a paced catch-up
+
+The real run's counters, per host and 10 s, explain both.
+
+1. 60 Sybils enlarge the table, and so its oldest third by 20. One promoted floodfill joined the hot key's seniors, beside 3 silent ones. Until it had caught up, the region had 4 ready seniors and no read.
+2. Its lookups retried, and that host refused 1,000 to 1,460 queries a second. Its timers were 30 to 77 ms late on average.
+3. Under such a queue [`FetchPacer`](../repair-pacing.md) allows one fetch in 300 ms, to protect lookups. The host copied 30 to 64 claims a second, and refused for 70 s. Four other hosts that began a catch-up at the same time refused for 15 to 25 s.
+
+The stores rose to 400 a second on the region's replicas over 40 s and fell after the gap had closed, while those replicas stored at most a third as many records. That fits the retries of the region's failed publishes. The claims came
+in the first 10 s, and are the catch-ups' copies. The earlier scenarios had a seventh of the services per floodfill or fewer, so their catch-ups were short.
+
+**The fix:** a lookup's retry that reaches a replica which is not ready in one of its groups lets the next fetch start at once. First attempts do not, since they reach every successor whether or not a read needs it.
+An attacker who sends retries gains nothing but a catch-up at the speed that it has without a queue.
+
+`promoted-seniors.toml` has the real run's services and lookups per floodfill. Its seeds were selected by their placement, before any run of them. One run per cell:
+
+| Seed; promoted seniors | Code | Failed lookups | Failed publishes | Violations | The last failed lookup began after |
+|---|---|---|---|---|---|
+| 7; one | `5ce5325f` | 886 | 52 | 0 | 14 s |
+| | **The fix** | 323 | 28 | 0 | 8 s |
+| | And that of [bug 900](900-captured-late-proxies.md) | 263 | 26 | 0 | |
+| 14; two | `5ce5325f` | 6,507 | 527 | 2 | 35 s, at the end of the run |
+| | **The fix** | 2,958 | 156 | 2 | 17 s |
+| | The fix, and the Sybils join through the protocol | **0** | 6 | 1 | |
+
+**Wrong guess.** With half the load per host, seed 1 failed only 10 lookups: the promoted senior had too little load to be held back.
+
+**What stands in the way.** An unpaced catch-up still takes 10 to 25 s, because each session has one fetch of 6 KB in flight. Several in flight were not built: the last row shows that real Sybils cannot cause this gap.
+They are listed 60 s before they count, and promoted seniors catch up meanwhile; `aged = true` puts them into all tables at once. That row has `aged = false` and a probation of 10 s, and a p99 of 4 to 5 s for 8 s after the activation.
+We kept the harsher event. A removal also promotes a senior, without notice and with a wait of 33 s, so a captured key beside 3 silent seniors can still lose its read for that long. Reading in the previous table would cover that, and needs a model first.
+
+The fix has not run on real machines. `CapturedRegionTest` has no large catch-up, and still fails.
