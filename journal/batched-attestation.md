@@ -151,7 +151,7 @@ and 100%, for 30 s. The referral's percentage of the lookups starts at proxies: 
 Proxies are **ranked** by `position x (suffix | 1)` as a signed 64-bit integer without its low 16 bits, where `suffix` is the
 routing key's last 8 bytes. Seniors precede all others, and replicas are left out. An attempt draws uniformly from the
 **range**: the first `proxy count` ranks, doubled for each `BUSY` of a proxy that is no replica, up to 448. From 3 s after its start a lookup is
-**late**. Its range is then at least 16, in an order of the 448 ranks that changes every minute, except in the attempt after such a one whose proxy's batch has failed. An attempt adds one spare from the range and one from 4 times the range.
+**late**. Its range is then at least 16, in an order of the 448 ranks that changes every minute, except in the attempt after such a one whose proxy's batch has failed. An attempt adds one spare from the range and one from 4 times the range, or above 64 proxies both from the range.
 
 With 4 to 64 proxies and no sign of congestion, a first attempt lists up to 5 as spares. The last relay asks those that it knows to be nearest, one more than it needs.
 A tunnel loses that choice for the key once it has responded without a valid answer.
@@ -189,8 +189,8 @@ all others, because Sybils can choose a position but not an age, and replicas ar
 queries to batch, and from up to 448 after failures (`ProxySelector`). A later lookup reuses a proxy and a known stamp only through the tunnel that delivered them.
 
 Refusals of proxies never end a lookup, because they may be lies. From 4 s on, one attempt sends `PROXY` to 3 members of each replica group. With at most 2 faulty members in
-either group, the lookup thus reaches an honest proxy whatever all other floodfills do. But a replica with a standing queue refuses it, and the identity then backs off, so a crowd
-cannot keep its replicas saturated.
+either group, the lookup thus reaches an honest proxy whatever all other floodfills do. But a replica with a standing queue refuses it. Below its rate of direct lookups it
+[offers those](bugs/900-captured-late-proxies.md#the-fix); otherwise the identity backs off, so a crowd cannot keep its replicas saturated.
 
 ## Limits of proxied lookups
 

@@ -1,4 +1,4 @@
-# Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (open)
+# Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (fixed)
 
 ## Problem
 
@@ -17,12 +17,30 @@ refuses to be a proxy. `LateProxyCaptureTest` has 200 floodfills with honest rep
 
 The test has only 4 lookups a second. A crowd that falls back makes the queue itself, so more of it would fail; that was not measured.
 
-## Why it stays open
+## Why the first ideas failed
 
 Either switch brings back a cause of bug 691, which needs no ground ranks. A client cannot tell the two cases apart, because a hostile proxy can imitate a slow batch. And Sybils that are old enough for the first ranks can
 take the key's groups instead. Younger ones can take only the late order, and only in a table with fewer than 448 seniors, since that order ignores age.
 
 An order that depends on a value which is unknown until shortly before its minute would end the grinding. The network has no such value.
+
+## The fix
+
+The replicas refused because being a proxy is costly, but a direct lookup costs one reply, and already has a limit per key: twice the hot rate while the replica is congested. So a loaded replica counts the
+fallback as a direct lookup. Below that limit it replies `NOT_READY`, and the client asks the replicas directly for as long as their responses make progress. Above it, it refuses as before.
+The replica decides from its own queries, so no proxy can imitate or suppress the offer. No quorum changes.
+
+| Scenario, one run each | Failed lookups without; with |
+|---|---|
+| `LateProxyCaptureTest` with the lag | About 2 of 20; 0 of 20, also with proxies that imitate failed batches |
+| `promoted-seniors.toml`, seed 7 | 323; 263 |
+| `captured-hot-key.toml`, seeds 5 and 6, with a first form in which every refusal led to one direct attempt | 49; 45 |
+
+We expected bug 691 to get worse, and it did not. The first form was dropped because a large crowd would add its direct lookups to its refused fallbacks.
+The test's replicas denied the record in direct answers, which nothing read; they now serve it.
+
+**Limits.** A crowd that falls back at over about 500 queries a second and replica still fails behind captured ranks; that is an overload of the replicas. A hostile replica can send the offer although the others are above
+the limit, which costs them direct attempts from lookups that have fallen back, and which they shed. That case was not run.
 
 ## What held
 

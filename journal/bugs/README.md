@@ -229,7 +229,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 740: three hostile seeds chose a new router's table for good (partly fixed)](740-minority-of-seeds.md)
 - [Bug 780: the replay filter drops a new store, and readers need a second attempt](780-replay-false-positives.md)
 - [Bug 830: silent and removed replicas together leave no read (open)](830-silent-and-removed-replicas.md)
-- [Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (open)](900-captured-late-proxies.md)
+- [Bug 900: Sybils can take the late proxies, and loaded replicas then refuse the fallback (fixed)](900-captured-late-proxies.md)
 - [Bug 920: a floodfill restarts with a smaller heap than its data needs](920-reduced-heap.md)
 - [Bug 930: a source's later restore revoked a catch-up](930-later-restore-revokes-catch-up.md)
 - [Bug 940: honest floodfills with full stores failed audits](940-full-stores-failed-audits.md)

@@ -3,6 +3,7 @@ package net.redwater.netdb.core.attestation;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import net.redwater.netdb.core.directory.DirectoryReply;
 import net.redwater.netdb.core.exchange.Channel;
 import net.redwater.netdb.core.exchange.IncomingRequest;
@@ -22,10 +23,12 @@ public final class ProxyServer implements RequestHandler {
     private final ProxyContext context;
     private final Admission admission;
     private final CrowdDetector crowdDetector;
+    private final Predicate<RoutingKey> shouldShedLookup;
 
     /** Least recently queried first, so that queries for many cold keys do not displace a hot one. */
     private final Map<RoutingKey, KeyBatcher> batchers = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** {@code shouldShedLookup} counts a direct lookup of a key, and returns whether this floodfill would refuse it. */
     public ProxyServer(
             Environment environment,
             NetworkDefinition network,
@@ -33,7 +36,9 @@ public final class ProxyServer implements RequestHandler {
             RecordKey routerKey,
             Channel directChannel,
             KeyCapacity capacity,
-            LoadControl loadControl) {
+            LoadControl loadControl,
+            Predicate<RoutingKey> shouldShedLookup) {
+        this.shouldShedLookup = shouldShedLookup;
         admission = loadControl;
         crowdDetector = new CrowdDetector(environment, membership, CrowdDetector.PROXY_QUERY_COUNT);
         ProxyBudget budget = new ProxyBudget(environment.clock(), capacity);
@@ -55,7 +60,7 @@ public final class ProxyServer implements RequestHandler {
         if (!context.membership().isReadable()) {
             request.refuse(new DirectoryReply.NotReady().encode());
         } else if (isLoadedReplica(query.routingKey())) {
-            request.shedHotKeyQuery();
+            refuseFallback(request, query.routingKey());
         } else if (request.requestAdmission(query.routingKey().suffix())) {
             batchers.computeIfAbsent(query.routingKey(), routingKey -> new KeyBatcher(context, routingKey))
                     .addQuery(request, query);
@@ -64,6 +69,15 @@ public final class ProxyServer implements RequestHandler {
                 iterator.next().refuseOpenBatch();
                 iterator.remove();
             }
+        }
+    }
+
+    /** {@code NOT_READY} makes the client send a direct lookup, which costs one reply. So the limit on those applies, which no proxy affects. */
+    private void refuseFallback(IncomingRequest request, RoutingKey routingKey) {
+        if (shouldShedLookup.test(routingKey)) {
+            request.shedHotKeyQuery();
+        } else {
+            request.refuse(new DirectoryReply.NotReady().encode());
         }
     }
 

@@ -161,6 +161,14 @@ final class HotKeys {
         return true;
     }
 
+    /** Records that the fallback has led to a successful direct lookup of {@code key}. */
+    void restoreFallback(RecordKey key) {
+        Entry entry = findEntry(key);
+        if (entry != null) {
+            entry.nextFallbackMillis = Long.MIN_VALUE;
+        }
+    }
+
     /** Returns whether the last relay of {@code tunnel} may choose the proxies. It would keep choosing a near one that lies. */
     boolean mayLastRelayChoose(RecordKey key, Tunnel tunnel) {
         Entry entry = findEntry(key);

@@ -37,6 +37,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
     private enum State {
         ASKING_REPLICAS,
         ASKING_PROXIES,
+        /** The proxies have failed, and the replicas serve only direct lookups. It lasts while their responses make progress. */
+        BYPASSING_PROXIES,
         SAVING_VERSION,
         FINISHED
     }
@@ -164,7 +166,8 @@ final class LookupOperation implements AttemptScheduler.Operation {
         ReplicaGroups groups = getGroups();
         search.recordAttempt(attempt, groups);
         Referral referral = getReferral();
-        if (referral.isHot() && (state == State.ASKING_PROXIES || attempt.index() > 0)) {
+        if (referral.isHot()
+                && (state == State.ASKING_PROXIES || (state == State.ASKING_REPLICAS && attempt.index() > 0))) {
             if (proxied == null) {
                 proxied = new ProxiedLookup(context, target.getKey(), routingKey, tally, startMillis);
             }
@@ -174,7 +177,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 return request;
             }
         }
-        state = State.ASKING_REPLICAS;
+        state = state == State.BYPASSING_PROXIES ? state : State.ASKING_REPLICAS;
         return direct.createRequest(attempt, groups, rolledBack, context.lane().isCongested());
     }
 
@@ -200,8 +203,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
         ReplicaGroups groups = getGroups();
         boolean wasHot = getReferral().isHot();
         boolean isTunnelSearched = search.recordResponse(attempt);
-        if (proxied != null && proxied.hasSent(attempt)) {
-            proxied.handleResponse(attempt, response, groups);
+        boolean isProxied = proxied != null && proxied.hasSent(attempt);
+        if (isProxied) {
+            Objects.requireNonNull(proxied).handleResponse(attempt, response, groups);
         } else {
             direct.handleResponse(attempt, response);
             ReferralVote.updateHotKeys(context, target.getKey(), groups, tally);
@@ -220,6 +224,9 @@ final class LookupOperation implements AttemptScheduler.Operation {
                 scheduler.haveAllTunnelsResponded() && groups.senior().stream().noneMatch(tally::hasUnbackedClaim);
             case NONE -> false;
         };
+        if (sufficient && state == State.BYPASSING_PROXIES) {
+            context.hotKeys().restoreFallback(target.getKey());
+        }
         isReadWithheld = sufficient && awaitsMissingReplicas(attempt, groups);
         if (sufficient && !isReadWithheld && tryFinishRead(groups, strength)) {
             return true;
@@ -234,6 +241,13 @@ final class LookupOperation implements AttemptScheduler.Operation {
         }
         int previousProgress = progress;
         progress = Math.max(progress, tally.measureProgress(groups));
+        if (isProxied && ProxiedLookup.isDirectLookupOffered(response, groups)) {
+            state = State.BYPASSING_PROXIES;
+            return true;
+        }
+        if (state == State.BYPASSING_PROXIES && !isProxied && progress == previousProgress) {
+            state = State.ASKING_PROXIES;
+        }
         return progress > previousProgress
                 || (sufficient && isTunnelSearched)
                 || wasHot != getReferral().isHot();
@@ -277,7 +291,7 @@ final class LookupOperation implements AttemptScheduler.Operation {
     /** Ends the wait for the replicas that provisional answers lack, so that a sufficient read gives the result now or when it arrives. */
     void endSearch() {
         isSearchEnded = true;
-        if (isReadWithheld && (state == State.ASKING_REPLICAS || state == State.ASKING_PROXIES) && !isObsolete()) {
+        if (isReadWithheld && state != State.SAVING_VERSION && state != State.FINISHED && !isObsolete()) {
             tryFinishLatestRead(getGroups());
         }
     }

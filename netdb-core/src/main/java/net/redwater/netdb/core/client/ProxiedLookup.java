@@ -139,6 +139,14 @@ final class ProxiedLookup {
         }
     }
 
+    /** Returns whether a replica has refused to be a proxy in {@code response}, but has the capacity for a direct lookup. */
+    static boolean isDirectLookupOffered(Response response, ReplicaGroups groups) {
+        return response.replies().stream()
+                .anyMatch(reply -> reply.attachment() == null
+                        && groups.getMembers().contains(reply.floodfill())
+                        && DirectoryReply.decode(reply.payload()) instanceof DirectoryReply.NotReady);
+    }
+
     /** Returns whether two proxies have delivered attestations, so that no single one has chosen the answers (R6). */
     boolean hasSecondProxyAttested() {
         return attestingProxies.size() >= 2;

@@ -268,7 +268,15 @@ public final class FloodfillServer implements RequestHandler {
                         fetchPacer),
                 new RetirementServer(
                         environment, membership, directChannel, loadControl, placement, store, retirements),
-                new ProxyServer(environment, network, membership, identity.key(), directChannel, capacity, loadControl),
+                new ProxyServer(
+                        environment,
+                        network,
+                        membership,
+                        identity.key(),
+                        directChannel,
+                        capacity,
+                        loadControl,
+                        referralPolicy::shouldShedLookup),
                 new StoreHandler(
                         environment,
                         loadControl,

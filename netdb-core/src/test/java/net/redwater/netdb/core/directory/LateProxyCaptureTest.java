@@ -9,12 +9,17 @@ import java.util.stream.Stream;
 import net.redwater.netdb.core.attestation.ProxyRanking;
 import net.redwater.netdb.core.client.DirectoryClient;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.directory.ProxyFallbackTest.Fault;
+import net.redwater.netdb.core.exchange.Response;
+import net.redwater.netdb.core.record.SignedRecord;
 import net.redwater.netdb.core.routing.Contact;
+import net.redwater.netdb.core.routing.ReplicaGroups;
 import net.redwater.netdb.core.wire.RequestType;
-import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Stalling floodfills have the first ranks of both orders of a hot key's proxies. All replicas are honest. */
+/** Faulty floodfills have the first ranks of both orders of a hot key's proxies. All replicas are honest. */
 class LateProxyCaptureTest extends ProxyTestBase {
     private static final int READER_COUNT = 20;
     private static final int CAPTURED_FIRST_RANK_COUNT = 8;
@@ -25,25 +30,63 @@ class LateProxyCaptureTest extends ProxyTestBase {
         super(200);
         fixture.publish(1);
         keepKeyHot();
+        SignedRecord record = fixture.getClosest().get(0).server.getRecords().get(fixture.routingKey);
+        overrideHandlers(
+                replicas,
+                RequestType.LOOKUP,
+                request -> request.reply(
+                        new DirectoryReply.Answer(
+                                        record.getStamp(), ReplicaGroups.ALL_GROUPS, referral, fixture.getWallMillis())
+                                .encode(),
+                        record.getBytes()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLING", "FAILED_BATCH"})
+    void idleReplicasServeTheLateLookups(Fault fault) {
+        assertThat(runLookups(fault, 0)).allSatisfy(result -> assertFound(result, 1));
+    }
+
+    /** Bug 900. */
+    @ParameterizedTest
+    @EnumSource(names = {"STALLING", "FAILED_BATCH"})
+    void lateLookupsSucceedWhileTheReplicasHaveAStandingQueue(Fault fault) {
+        assertThat(runLookups(fault, 20)).allSatisfy(result -> assertFound(result, 1));
     }
 
     @Test
-    void idleReplicasServeTheLateLookups() {
-        assertThat(runLookupsAmongStallingProxies(0)).allSatisfy(result -> assertFound(result, 1));
+    void consecutiveLookupsSucceedWhenEveryProxyStallsAndTheReplicasHaveAStandingQueue() {
+        overrideHandlers(proxies, RequestType.PROXY, Fault.STALLING);
+        fixture.network.getScheduler().setLagMillis(20);
+
+        for (int index = 0; index < 4; index++) {
+            assertFound(lookup(client), 1);
+        }
     }
 
     @Test
-    @KnownIssue(bug = "900", failure = "failed lookups")
-    void lateLookupsSucceedWhileTheReplicasHaveAStandingQueue() {
-        assertThat(runLookupsAmongStallingProxies(20).stream()
-                        .filter(result -> !(result instanceof OperationResult.Found))
-                        .count())
-                .as("failed lookups of %d", READER_COUNT)
-                .isZero();
+    void replicaWithAStandingQueueOffersNoDirectLookupToALargeCrowd() {
+        fixture.network.getScheduler().setLagMillis(20);
+        fixture.<Response>awaitResult(callback -> sendProxyQuery(replicas.get(0), fixture.routingKey, callback));
+        fixture.advanceTime(500);
+        List<Response> responses = new ArrayList<>();
+
+        // 2,000 queries a second.
+        for (int index = 0; index < 1000; index++) {
+            sendProxyQuery(replicas.get(0), fixture.routingKey, responses::add);
+            fixture.advanceTime(index % 2);
+        }
+        fixture.advanceTime(5000);
+
+        assertThat(responses)
+                .hasSize(1000)
+                .anyMatch(response -> !response.refusals().isEmpty());
+        assertThat(responses.stream().filter(response -> !response.replies().isEmpty()))
+                .hasSizeBetween(1, 250);
     }
 
     /** The lookups overlap, and all end within one period of the late order. Every router's timers lag by {@code lagMillis}. */
-    private List<OperationResult> runLookupsAmongStallingProxies(int lagMillis) {
+    private List<OperationResult> runLookups(Fault fault, int lagMillis) {
         List<DirectoryClient> readers = IntStream.range(0, READER_COUNT)
                 .mapToObj(index -> createClient("reader " + index))
                 .toList();
@@ -62,7 +105,7 @@ class LateProxyCaptureTest extends ProxyTestBase {
                                 .stream())
                 .map(fixture.floodfills::get)
                 .toList();
-        overrideHandlers(hostileProxies, RequestType.PROXY, ProxyFallbackTest.Fault.STALLING);
+        overrideHandlers(hostileProxies, RequestType.PROXY, fault);
         fixture.network.getScheduler().setLagMillis(lagMillis);
 
         List<OperationResult> results = new ArrayList<>();

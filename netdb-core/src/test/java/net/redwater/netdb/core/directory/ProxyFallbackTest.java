@@ -67,8 +67,10 @@ class ProxyFallbackTest extends ProxyTestBase {
         Response ofReplica =
                 fixture.awaitResult(callback -> sendProxyQuery(replicas.get(0), fixture.routingKey, callback));
 
-        assertThat(ofReplica.refusals()).hasSize(1);
-        assertThat(ofReplica.replies()).isEmpty();
+        assertThat(ofReplica.replies()).singleElement().satisfies(reply -> {
+            assertThat(DirectoryReply.decode(reply.payload())).isEqualTo(new DirectoryReply.NotReady());
+            assertThat(reply.attachment()).isNull();
+        });
         for (int index = 0; index < 3; index++) {
             Response ofProxy = fixture.awaitResult(callback -> sendProxyQuery(fixture.routingKey, callback));
             assertThat(ofProxy.replies()).hasSize(1);
