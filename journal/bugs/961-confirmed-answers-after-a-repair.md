@@ -30,5 +30,6 @@ The checker had never adopted the narrower precondition. `FreshnessCheckerTest` 
 - An ordinary catch-up does not withstand all tolerated liars either ([bug 1000](1000-catch-up-beside-liars.md)).
 
 **Failed attempts.** A random search of full groups with 2 liars and 60 lost disks found no violation in 3,000 histories, but none without the fix either, so it was deleted.
-The first simulator test kept exactly 5 seats, and repaired the key with only 1 of 3 salts: with the others, the successors counted 4 of the 5 survivors as ready. The cause was not established.
-After a restart they counted 3, because a restart's gap has only the current groups as sources, in which promoted survivors have gaps too. Such a key then waits for the retention. The test now keeps 7 seats.
+The first simulator test kept exactly 5 seats, and met [bug 1001](1001-repair-after-two-removals.md) and its limit. It now keeps 7.
+
+`loss-25.toml` with this fix, one run with seed 1: 235 of 30,093 lookups failed, the last at 290 s, and 992 were unconfirmed. No service lapsed.

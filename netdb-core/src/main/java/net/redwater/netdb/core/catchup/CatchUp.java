@@ -97,11 +97,10 @@ final class CatchUp {
             }
             if (nowMillis < endMillis && !isCopied) {
                 long overdueMillis = gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS;
-                // No accurate clock gives a fresh term earlier. By then every peer that runs has been copied too.
-                long repairMillis = overdueMillis + 2 * parameters.maxClockSkewMillis();
+                long repairMillis = getRepairMillis(gap);
                 openGaps.add(gap.withAwaitedPositions(evaluator.findInheritedPositions(gap))
-                        .withRepairable(
-                                gap.isRepairable() || (nowMillis >= repairMillis && evaluator.hasRepairRead(gap))));
+                        .withRepairable(gap.isRepairable()
+                                || (nowMillis >= repairMillis && evaluator.hasRepairRead(gap, gap.region()))));
                 evaluator
                         .findNeededPositions(gap)
                         .forEach(position -> neededStartTimes
@@ -171,16 +170,27 @@ final class CatchUp {
     }
 
     /** Returns whether an answer with {@code record} counts in spite of {@code gap}, because its service has repaired the key (T11). */
-    boolean isRepairedBy(Gap gap, @Nullable SignedRecord record) {
-        return record != null && !record.isClaim() && isRepairTerm(gap, record.getHeader());
+    boolean isRepairedBy(Gap gap, RoutingKey routingKey, @Nullable SignedRecord record) {
+        return record != null && !record.isClaim() && isRepairTerm(gap, routingKey, record.getHeader());
     }
 
-    /** Returns whether {@code gap} has had a repair read, and {@code header} is of a fresh term (T11). */
-    boolean isRepairTerm(Gap gap, RecordHeader header) {
-        return gap.isRepairable()
-                && header.type() == RecordType.SERVICE
+    /** Returns whether {@code gap} has had a repair read for {@code routingKey}, and {@code header} is of a fresh term (T11). */
+    boolean isRepairTerm(Gap gap, RoutingKey routingKey, RecordHeader header) {
+        return header.type() == RecordType.SERVICE
                 && TermRules.isRepairTerm(header.rank(), header.publishTimeMillis(), computeMaxClockTerm(gap))
-                && !mayClockVersionsHaveFallen();
+                && !mayClockVersionsHaveFallen()
+                && (gap.isRepairable() || hasRepairReadOfKey(gap, routingKey));
+    }
+
+    /** After a removal in two steps, a survivor may have a gap for other keys of the region (bug 1001). */
+    private boolean hasRepairReadOfKey(Gap gap, RoutingKey routingKey) {
+        return clock.getMonotonicMillis() >= getRepairMillis(gap)
+                && evaluatorFactory.get().hasRepairRead(gap, KeyRegion.of(routingKey));
+    }
+
+    /** No accurate clock gives a fresh term earlier. By then every peer that runs has been copied too. */
+    private long getRepairMillis(Gap gap) {
+        return gap.startMillis() + CatchUpRules.SLOW_PEER_TIMEOUT_MILLIS + 2 * parameters.maxClockSkewMillis();
     }
 
     /** Returns the highest term number that a tolerated clock gave when {@code gap} opened. */

@@ -51,11 +51,11 @@ record GapEvaluator(
                 .toList();
     }
 
-    /** Returns whether the ready replicas that have been copied meet every wide save (T11). */
-    boolean hasRepairRead(Gap gap) {
+    /** Returns whether the ready replicas that have been copied meet every wide save in {@code region} (T11). */
+    boolean hasRepairRead(Gap gap, KeyRegion region) {
         return gap.sources().stream()
                 .anyMatch(groups -> QuorumPolicy.isRepairRead(
-                        groups, member -> isCounted(gap, gap.region(), groups, member.getPosition(), false)));
+                        groups, member -> isCounted(gap, region, groups, member.getPosition(), false)));
     }
 
     /** Returns whether a read for {@code gap} needs a peer whose own answers are provisional for a replica that is unheard here too. */

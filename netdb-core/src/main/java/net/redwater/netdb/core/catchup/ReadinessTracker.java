@@ -183,7 +183,7 @@ public final class ReadinessTracker {
             if ((groupMask & gap.groupMask()) != 0
                     && gap.region().intersects(key)
                     && !catchUp.isKeyRecovered(gap, routingKey, record)) {
-                if (catchUp.isRepairedBy(gap, shownRecord)) {
+                if (catchUp.isRepairedBy(gap, routingKey, shownRecord)) {
                     isRepaired |= !catchUp.hasRetentionPassed(gap, RecordType.SERVICE);
                     continue;
                 }
@@ -221,7 +221,7 @@ public final class ReadinessTracker {
                 if (needsCatchUp
                         && gap.startMillis() <= getMinGapStartMillis()
                         && !catchUp.mayAcknowledge(gap, routingKey, record)) {
-                    if (catchUp.isRepairTerm(gap, record.getHeader())) {
+                    if (catchUp.isRepairTerm(gap, routingKey, record.getHeader())) {
                         isRepaired = true;
                     } else {
                         isAdmitted = false;

@@ -52,13 +52,18 @@ class RemovedHoldersTest extends KeyLossTestBase {
         assertUnconfirmedRepair(retiredKey);
     }
 
+    /** The first step gives a survivor a gap for other keys of the region that the second step hands over (bug 1001). */
     @Test
-    void repairedKeyIsConfirmedOnceTheLostRecordsHaveExpired() {
+    void repairAfterTwoRemovalsIsUnconfirmedUntilTheRetention() {
         assertSaved(host, service, network.createRecord());
-        survivors.addAll(network.getSeniorReplicas(service.address()).subList(0, 3));
+        survivors.addAll(network.getSeniorReplicas(service.address()).subList(6, 8));
+        survivors.addAll(listClosestJuniors().subList(0, 3));
         loseAllButSurvivors();
+        lostReplicas.stream().skip(3).forEach(SimulatedRouter::crash);
+        network.advanceTime(30_000);
         removeLostReplicas();
         network.advanceTime(REPAIR_MILLIS);
+
         assertUnconfirmedRepair(service);
 
         network.advanceTime(
