@@ -95,6 +95,24 @@ times the share of the table that was lost since the save, but at least 30 s, wh
 **The target of 300 s is still missed.** The hosts learn of the evictions from 146 to 180 s. The replicas refused all claims until about 270 s, because no term is fresh for two skews (T11).
 The host counts those from its own poll, since it does not know when each replica learned of the removal, and its window follows. A last host that learns at 180 s is beyond 300 s even without a window.
 
+## Why services lapse
+
+A renewal is due with 60 to 120 s of its record left. To see how long one fails, a temporary log had every store and claim of `crash-repair.toml` with 250 floodfills, 2,500 services, a crash of 28% and seed 521. One run;
+its renewals are early, so nothing lapsed. Times count from the crash.
+
+| Event | s |
+|---|---|
+| Hosts learn of the removals | 74 to about 112 |
+| The first renewals that had failed are saved: until then a save also counts in the table that lists the crashed replicas (R8) | 138 |
+| Those that had failed since the first 75 s, 46 in all | 37 by 192, and the other 9 from 210 to 235, when terms are fresh (T11) |
+
+Of 153 renewals that failed and were then saved, 65 failed for over 60 s, and 31 for over 120 s. **So the wait for the removal and R8 alone exceed the slack of any renewal,** also for a key that needs no repair.
+The retries are not the cause: their delay is at most an eighth of the record's remaining life. After a lapse it is up to 24 s. `silent-20.toml` has a lifetime of 132 s, so 12 to 24 s of slack against evictions that take minutes.
+
+**The target of no lapse stays missed.** It needs about 240 s of slack: a renewal every 400 s, with 40% more stores, or records that outlive a dead service by 3 more minutes (both calculated). Neither was tried.
+
+50 later renewals failed one call and were saved by the next. That fits a store that gaps refuse, whose claim follows only after the call's timeout; we did not trace it.
+
 ## Limits
 
 - A service whose renewal is due in the 4 to 5 minutes without a read still lapses, and returns with the repair.
