@@ -67,3 +67,51 @@ A last relay now waits 250 ms longer before it repeats a store's query. With tha
 | Only 5 of the closest announce | 82 | A stale read needs only the loss of one proof then. |
 | Replicas announce to each other, in query and reply | 74 | They are the ones that are restored together. |
 | Replies carry the tokens. The last relay hands all to two observers of the key, which confirm them to the publisher. | 64 | It seems as strong, and is the next step. It changes the fan-out, the publisher's tally, and whom a restarted floodfill must ask. |
+
+## Datagrams by kind
+
+`publish-cost.toml` with seed 522, one run: the difference between 50 and 10 publishes a second, per added publish.
+
+| Kind | Datagrams | What fewer would need |
+|---|---|---|
+| Stores and their replies | 27.7 | Fewer replicas, which breaks promise 3 |
+| Write counters and their replies | 26.2 | One of the options above |
+| Cells and their acknowledgments | 15.6 | Fewer hops, or no repair of cells |
+| Builds and closes of 1.27 tunnels | 13.7 | A standing tunnel, or a later second one, which would save 3 and delay the hedge |
+| Uploads and the rest | 2.8 | |
+| Sum | 86.0 | |
+
+**The target of 55 stays missed.** Without any write counter and any second tunnel, 57 remain.
+
+## The slowest publishes
+
+A temporary log had the times of each attempt of each renewal. The scenario was `peak.toml` with 800 routers, 6,000 services, a `republish_interval` of 150 s and 400 lookups a second, with seed 501: 3,508 publishes.
+All of the slowest 1% were unconfirmed saves. Silent floodfills leave 2.2% of the keys without a confirmed save, and R6 then requires a response through a second tunnel.
+
+| Step of such a publish | Typical ms |
+|---|---|
+| The first tunnel's build | 330 |
+| Until the hedge: a round trip and 900 ms | 1,230 |
+| The hedge's round trip | 330 |
+| Its last relay's timeout, since the quorum never completes | 1,200, now 800 |
+
+The hedge began before any response, so it allowed time for a flood like a first attempt. It now uploads to all replicas like any retry, unless its router lacks slack.
+
+| Publishes: p50; p99, ms. One run each | Before | After |
+|---|---|---|
+| That scenario, which also showed the cause | 1,034; 3,125 | 1,027; 2,746 |
+| `thin-uplinks.toml`, seed 511 | 1,722; 3,832 | 1,700; 4,088 |
+| Seed 512 | 1,795; 5,665 | 1,812; 5,620 |
+
+The unconfirmed saves and the datagrams are unchanged. **The target of 2 s stays missed** on every seed that leaves over 1% of the keys without a confirmed save. Such a key needs both attempts to start together, which takes 1.9 s (calculated).
+A second tunnel for every publish would add 8 datagrams. Building it only after an unconfirmed save would not; that was not tried. Another 0.7% of the publishes took over 2 s, mostly after a late build.
+
+## Batches do not fail publishes in a surge
+
+[One pair of runs](side-effects-on-lookups.md#faults-and-overload) had suggested that a quarter to a third more fail. That was the variation between runs.
+
+| Failed of about 2,130 publishes in `surge-small.toml` | Seed 312 | 401 | 402 | 403 | Mean |
+|---|---|---|---|---|---|
+| `604155f5` | 145 | 179 | 188 | 169 | 170 |
+| `5ce5325f` | 193 | 140 | 210 | 177 | 180 |
+| The same with batches of 6 ms, and no wait for them at the last relay | 147 | 240 | 145 | 165 | 174 |

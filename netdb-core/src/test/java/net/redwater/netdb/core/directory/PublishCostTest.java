@@ -71,6 +71,17 @@ class PublishCostTest {
         assertThat(ignoredQueryCount).isZero();
     }
 
+    /** The hedge starts after 900 ms. The timeout of an upload is 800 ms, and that of a flood 1,200 ms. */
+    @Test
+    void hedgeDoesNotWaitForAFloodToSilentReplicas() {
+        ignoreQueries(RequestType.STORE, fixture.getClosest().subList(0, 3));
+        keepAlive();
+
+        fixture.advanceTime(1_800);
+
+        assertThat(statuses).containsExactly(OperationResult.Status.SAVED);
+    }
+
     @Test
     void attemptAfterARelaysRefusalStillWaitsForAFlood() {
         fixture.getClosest()
