@@ -66,3 +66,27 @@ follows only when the latest has been answered, refused or is overdue (O1). `Att
 
 - A **hedge** is sent while the latest attempt is in flight, if that is probably lost.
 - A lookup that needs a response through every tunnel **pipelines** its attempts. Their responses count in the order of sending, so no last relay gains from being fast.
+
+## Nine further removals
+
+Each rule was switched off by itself in a build of `5ce5325f`. *Hostile* has 60 routers, 12 of them floodfills, on links of 40 to 400 ms with 2% loss; 15% of the relays are `mixed`, and then a fifth crash. It ran with seeds 1 to 24, about 24,000
+lookups, and its mean p99 has a standard error of about 55 ms. `crash.toml` ran with seeds 21 to 23, and `unreliable-relays.toml` with 31 and 32; no call failed in those. The figures are mean p99s in ms.
+
+| Removed | *Hostile*: failed; p99 | `crash.toml`: p99; its worst 10 s | `unreliable-relays.toml` | Verdict |
+|---|---|---|---|---|
+| Nothing | 0; 3,657 | 1,458; 1,666 | 1,339 | |
+| The retry when the pool replaces a tunnel | **3**; 3,659 | | | Needed, as before |
+| The hedge when the pool withdraws a tunnel | 0; 3,633 | **1,529; 1,810** | | Needed: worse on all 3 seeds |
+| The early retry of a withdrawn first attempt | 0; 3,743 | **1,496; 1,715** | | Needed: worse on all 3 seeds |
+| A late first response starts the next request | 0; 3,660 | 1,472; 1,704 | | Within the noise here; it gained 100 ms [among dead witnesses](pipelined-attempts.md#each-change) |
+| The hedge when time runs out | Never triggered | | | Only surges test it, see above |
+| The bound on a stalled tunnel's round trip | 0; 3,680 | | | No gain shown |
+| The health state `UNRELIABLE` | 0; 3,600 | | 1,356 | No gain shown |
+| A request's timeout outlasts an earlier one's answer | 0; 3,604 | 1,469; 1,660 | 1,348 | No gain shown |
+| The probe for a response's missing last fragment | 0; 3,603 | | 1,343 | No gain shown |
+
+**None was removed.** The last three were added for a relay that discards cells selectively, a tunnel that breaks between two requests, and a router without slack. A failure rate of 0 in 24,000 cannot show that those rare cases do not matter, and
+`UNRELIABLE` had [reduced failing runs](tunnel-failover.md). They are the first candidates for a comparison with hundreds of seeds.
+
+**Removals do not reach the targets of the peak.** `peak.toml` with seed 402 has a p99 of 685 ms, 26.6 datagrams and 7,332 bytes. Without those three and the rule for a late first response together, it has 688 ms, 26.5 and 7,286, one run each.
+Such rules act after a fault, and cost nearly nothing without one. Of the slowest 1%, 445 ms are links, 123 the quorum and 114 repaired cells; all further attempts are 39.

@@ -81,3 +81,9 @@ The early last known record was checked on a devnet in which 3 of 5 floodfills w
 | A removed client, or one without a key, if the survivors have the new list; a missing key | `UNAVAILABLE` without a record, at the deadline |
 
 On shared cores the Java API took 0.7 to 2.7 s in 9 of 10 calls, HTTP 0.8 to 2.8 s in 5, and the command 2.0 to 2.6 s in 4, against 9.3 s without the option. The tenth Java call, the first after the kill, took 6.8 s.
+
+## What remains after a crash
+
+`crash.toml` with seed 22 has a p99 of 1,745 ms in its worst 10 s, and of 1,300 to 1,450 ms after 20 s. Its slowest 1% take 1,883 ms: 671 for a further attempt after a response, 636 after silence, and 438 of links.
+So dead tunnels and reads that need two tunnels are still equal parts, and halving either would gain only about 300 ms of that mean. We found no confined change beyond the four rejected above. The two rules that retry a withdrawn tunnel
+[still earn](hedges.md#nine-further-removals) 49 and 144 ms of the worst 10 s.

@@ -119,3 +119,29 @@ one in 20 s, with a burst of 3. It lists the key for 30 s, passes on a notice of
 by the measured one.
 
 The journal has the [simulated crowds](sudden-crowds.md#crowds-in-the-simulator). A sudden crowd of 18,000 lookups a second misses the p99 of 1.5 s there.
+
+## Why some seeds are far worse
+
+`sudden-crowd.toml` had a p99 of 6 s with seed 315. Its median lookup of the key waited 1,221 ms for attestations. Temporary counters, in a run with the second variant below, showed why:
+
+- About 7,200 lookups go to the replicas before the push arrives. Half of those replicas then lag by 500 to 1,000 ms, and recover only after 4 to 5 s.
+- Every proxy is then late, so last relays ask their spares, the last of which came from 4 times the range. Those further proxies sent up to 350 small batches a second. They were about half of all batches and served 4% of the queries,
+  and replicas signed up to 600 attestations a second instead of 300.
+
+Above 64 proxies, both spares now come from the range. Refusals still widen it. One run per cell; the variants on seed 315 ran for 9 s instead of 11, so compare their single seconds.
+
+| Seed | Variant | Failed lookups | Violations | The crowd's fourth second: p50; p99, ms | Its first: p99 |
+|---|---|---|---|---|---|
+| 315 | `5ce5325f` | 9 | 3 | 3,113; 5,964 | 6,750 |
+| | Large crowds use the late order from 5 s, and fall back from 6.5 s | 1 | 1 | 2,916; 5,112 | 6,455 |
+| | **Spares from the range,** in a first form | 0 | 1 | 2,359; 4,391 | 5,702 |
+| | Both | 2 | 2 | 2,261; 4,424 | 5,636 |
+| 316, not used for tuning | `5ce5325f` | 4,876 | 1,843 | 5,964; failed | failed |
+| | **Spares from the range, and the fix of [bug 900](bugs/900-captured-late-proxies.md)** | 898 | 366 | 5,112; 8,782 | 9,437 |
+| | That, and the late order from 5 s | 792 | 259 | 5,014; 8,651 | 9,372 |
+
+The later times add little, and leave a lookup less time behind hostile proxies, so they were not kept. `hot-key-step.toml`, whose thin proxies we expected to need the wider spare, has a p99 of 2,322 ms instead of 2,333.
+
+**The targets of no failure and 1.5 s stay missed, and seed 316 is the worst known.** One of its closest group is silent, 14% of its results are unconfirmed, and floodfills refused 167,000 queries.
+That looks like the case of the lying proxies above, but was not traced further. On seed 315 the first 400 ms of direct lookups decide the next 5 s: a slow host is about 85% busy without the key (calculated), so it works off a backlog slowly.
+About 30% of the proxied lookups also made a second attempt after the replicas had recovered. We did not find out why; it is the next thing to trace.

@@ -86,9 +86,9 @@ The real run's counters, per host and 10 s, explain both.
 
 1. 60 Sybils enlarge the table, and so its oldest third by 20. One promoted floodfill joined the hot key's seniors, beside 3 silent ones. Until it had caught up, the region had 4 ready seniors and no read.
 2. Its lookups retried, and that host refused 1,000 to 1,460 queries a second. Its timers were 30 to 77 ms late on average.
-3. Under such a queue [`FetchPacer`](../repair-pacing.md) allows one fetch in 300 ms, to protect lookups. The host copied 30 to 64 claims a second, and refused for 70 s. Four other hosts that began a catch-up at the same time refused for 15 to 25 s.
+3. Under such a queue [`FetchPacer`](../repair-pacing.md) allows one fetch in 300 ms, to protect lookups. After its first 10 s the host copied 30 to 64 claims a second, and refused for 70 s. Four other hosts that began a catch-up at the same time refused for 15 to 25 s.
 
-The stores rose to 400 a second on the region's replicas over 40 s and fell after the gap had closed, while those replicas stored at most a third as many records. That fits the retries of the region's failed publishes. The claims came
+The stores rose to 400 a second on the region's replicas over 40 s and fell after the gap had closed, while those replicas stored at most a third as many records. That fits the retries of the region's failed publishes. Most claims came
 in the first 10 s, and are the catch-ups' copies. The earlier scenarios had a seventh of the services per floodfill or fewer, so their catch-ups were short.
 
 **The fix:** a lookup's retry that reaches a replica which is not ready in one of its groups lets the next fetch start at once. First attempts do not, since they reach every successor whether or not a read needs it.
@@ -105,10 +105,11 @@ An attacker who sends retries gains nothing but a catch-up at the speed that it 
 | | **The fix** | 2,958 | 156 | 2 | 17 s |
 | | The fix, and the Sybils join through the protocol | **0** | 6 | 1 | |
 
-**Wrong guess.** With half the load per host, seed 1 failed only 10 lookups: the promoted senior had too little load to be held back.
+**A promotion alone does not reproduce it.** With half the load per host, seed 1 failed only 10 lookups. With the full load, and Sybils that arrived before the warmup's backlog had ended, it failed 1,400 without the fix and 372 with it.
 
 **What stands in the way.** An unpaced catch-up still takes 10 to 25 s, because each session has one fetch of 6 KB in flight. Several in flight were not built: the last row shows that real Sybils cannot cause this gap.
 They are listed 60 s before they count, and promoted seniors catch up meanwhile; `aged = true` puts them into all tables at once. That row has `aged = false` and a probation of 10 s, and a p99 of 4 to 5 s for 8 s after the activation.
 We kept the harsher event. A removal also promotes a senior, without notice and with a wait of 33 s, so a captured key beside 3 silent seniors can still lose its read for that long. Reading in the previous table would cover that, and needs a model first.
 
 The fix has not run on real machines. `CapturedRegionTest` has no large catch-up, and still fails.
+With both fixes and the [spares of large crowds](../sudden-crowds.md#why-some-seeds-are-far-worse), `thin-uplinks.toml`, `unreliable-relays.toml` and `surge-small.toml` have the failures and percentiles of `5ce5325f` on seed 401.
