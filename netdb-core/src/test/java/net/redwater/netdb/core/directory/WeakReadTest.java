@@ -153,14 +153,14 @@ class WeakReadTest {
         byte[] answer = new DirectoryReply.Answer(firstRecord.getStamp(), fixture.getWallMillis())
                 .withProvisional(true)
                 .encode();
-        crashReplicas(List.of(groups.senior().get(7)));
-        // Each replica shows the renewal only after its first answer.
         for (DirectoryFixture.Router router : fixture.floodfills.values()) {
-            router.handlerOverrides.put(RequestType.LOOKUP, request -> {
-                router.handlerOverrides.clear();
-                request.reply(answer, firstRecord.getBytes());
-            });
+            router.handlerOverrides.put(RequestType.LOOKUP, request -> request.reply(answer, firstRecord.getBytes()));
         }
+        tunnels.forEach(
+                tunnel -> tunnel.omittedReplicas = List.of(groups.senior().get(7)));
+        // Only a replica whose answer is in the first response shows the renewal, and only after that answer.
+        DirectoryFixture.Router holder = fixture.getClosest().get(0);
+        fixture.network.getScheduler().schedule(ROUND_TRIP_MILLIS / 2, holder.handlerOverrides::clear);
 
         assertFindsSecondRecord();
     }
