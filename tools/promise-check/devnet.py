@@ -40,6 +40,10 @@ def wait_until(
         time.sleep(0.1)
 
 
+def create_launcher_environment(jar: Path) -> dict[str, str]:
+    return os.environ | {"NETDB_JAR": str(jar), "NETDB_CACHE_DIR": str(jar.parent)}
+
+
 def update_toml(path: Path, **values: str | int) -> None:
     text = path.read_text()
     for key, value in values.items():
@@ -111,10 +115,7 @@ class Devnet:
         self.directory = directory
         self.jar = jar
         self._processes: list[subprocess.Popen[bytes]] = []
-        self._environment = os.environ | {
-            "NETDB_JAR": str(jar),
-            "NETDB_CACHE_DIR": str(jar.parent),
-        }
+        self._environment = create_launcher_environment(jar)
         self._options = options
 
     def start_routers(self) -> None:

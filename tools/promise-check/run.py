@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from check_history import print_verdicts
-from devnet import REPOSITORY
+from devnet import LAUNCHER, REPOSITORY, create_launcher_environment
 from history import read_history
 from schedules import SCHEDULES
 
@@ -44,6 +44,9 @@ def main() -> int:
     # A copy, so that restarted routers run the same code whatever is edited meanwhile.
     jar = directory / "netdb.jar"
     shutil.copy(arguments.jar or REPOSITORY / "target/launcher/netdb.jar", jar)
+    # Otherwise all concurrent devnets but one start without the class data archive.
+    environment = create_launcher_environment(jar)
+    subprocess.run([LAUNCHER, "load-classes"], env=environment, check=True)
 
     def record_schedule(name: str) -> int:
         return subprocess.call(
