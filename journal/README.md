@@ -180,6 +180,7 @@ each decision; [docs](../docs) has the current ones. The design decisions come f
 - [An independent check of the membership budget](bounded-membership-check.md)
 - [Review of replaced tests and of the checker's excuses](replaced-tests.md)
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
+- [Repeated runs of the suites with real processes](repeated-suites.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
 - [Random histories of the hosting code](hosting-model.md)
 - [Checks as strict as the promises](narrower-excuses.md)
