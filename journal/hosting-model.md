@@ -34,6 +34,19 @@ The other excuses follow, and each is a documented limit. The last two were adde
 
 [A review](replaced-tests.md#a-check-of-the-replacements-since-0f8ccf8b) has since deleted the first two, and narrowed the others.
 
+## With claimed terms
+
+The target was 10,000 new seeds, and 3,912 have run, at about one a second on a core. Four failed, and **none has a wrong answer or a leak.** In each, calls without a fault are `UNAVAILABLE`
+because hosts depose each other ([bug 62](bugs/62-concurrent-publish-livelock.md)). No excuse was added for them.
+
+| Code | Seeds | Failing seed | History |
+|---|---|---|---|
+| `5ce5325f` | 2000000 to 2002243 | 2001535, 2001903 | Two hosts. The last store begins 0.9 or 0.5 s before the deadline. |
+| With the fix of bug 950 and the shorter hedge | 2010000 to 2011667 | 2010792 | Three hosts with bursts of calls. It also fails without the shorter hedge. |
+| | | 2011479 | Two hosts, one with a burst. The last store begins 0.9 s before the deadline. |
+
+A claim takes about 1 s there, so a slot is 2 s, and a call has time for three claims at most. Ending the last wait early would help two hosts, and disturb the slots of many; that was not tried.
+
 ## Corrections of the oracle
 
 | It flagged | Why that is right |

@@ -106,12 +106,14 @@ The hedge began before any response, so it allowed time for a flood like a first
 The unconfirmed saves and the datagrams are unchanged. **The target of 2 s stays missed** on every seed that leaves over 1% of the keys without a confirmed save. Such a key needs both attempts to start together, which takes 1.9 s (calculated).
 A second tunnel for every publish would add 8 datagrams. Building it only after an unconfirmed save would not; that was not tried. Another 0.7% of the publishes took over 2 s, mostly after a late build.
 
-## Batches do not fail publishes in a surge
+## Failed publishes in a surge
 
-[One pair of runs](side-effects-on-lookups.md#faults-and-overload) had suggested that a quarter to a third more fail. That was the variation between runs.
+[One pair of runs](side-effects-on-lookups.md#faults-and-overload) had suggested that a quarter to a third more fail. On full processors that was the variation between runs.
 
 | Failed of about 2,130 publishes in `surge-small.toml` | Seed 312 | 401 | 402 | 403 | Mean |
 |---|---|---|---|---|---|
 | `604155f5` | 145 | 179 | 188 | 169 | 170 |
 | `5ce5325f` | 193 | 140 | 210 | 177 | 180 |
 | The same with batches of 6 ms, and no wait for them at the last relay | 147 | 240 | 145 | 165 | 174 |
+
+**On full uplinks the regression is real, and open.** In `slow-uplink.toml` with seeds 531 and 532, `604155f5` failed 231 and 245 publishes, with the mode `drop`, and the code with the shorter hedge 364 and 383. Its violations were 123 and 99, and are now 7 and 57.

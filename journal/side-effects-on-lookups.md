@@ -31,7 +31,7 @@ Each cell has `604155f5`, then `8100fc3a`.
 | `slow-uplink.toml`, 314 | 235,387; 237,921 | 313; 394 | **63; 78** | 10,000 | 3,111; 3,281 |
 | `sudden-crowd.toml`, 315 | 8; 9 | 0; 0 | **3; 3** | 6,025; 6,042 | 1,292; 1,250 |
 
-- The median publish is up to 200 ms slower, and in both surges a quarter to a third more publishes fail. [Batched write counters](publish-cost.md#write-counters-in-batches) were the suspect, but [further seeds](publish-cost.md#batches-do-not-fail-publishes-in-a-surge) show no difference.
+- The median publish is up to 200 ms slower, and in both surges a quarter to a third more publishes fail. [Batched write counters](publish-cost.md#write-counters-in-batches) are the suspect. [Further seeds](publish-cost.md#failed-publishes-in-a-surge) confirm the difference only for `slow-uplink.toml`.
 - The sudden crowd is far worse with this seed than [with seeds 1 and 2](sudden-crowds.md#what-each-change-gains), on both commits: a p99 of 6.8 s in its first second and 4.1 s or more in its last. We did not trace why.
 
 ## A slowest lookup of 4.3 s
