@@ -10,6 +10,11 @@
 
   <artifactId>netdb-testbed</artifactId>
 
+  <properties>
+    <!-- The concurrent tests of RemovalStormTest keep about 700 MiB live, which fills the old generation of a heap of 1 GiB. -->
+    <argLine>-Xmx1536m -XX:+UseSerialGC</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>net.redwater.netdb</groupId>
