@@ -70,6 +70,8 @@ class ProxyRangeTest extends ProxyTestBase {
         overrideHandlers(ranking.subList(0, proxyCount), RequestType.PROXY, request -> {});
         overrideHandlers(ranking.subList(proxyCount, ranking.size()), RequestType.PROXY, overflowQueries::add);
 
+        // With slack, the first attempt of a small crowd lists only candidates from its range.
+        fixture.clientRouter.hasSlack = false;
         readers.forEach(reader -> reader.lookup(fixture.records.service.address(), result -> {}));
         // Attempts use the late order from 3 s on.
         fixture.advanceTime(2900);
