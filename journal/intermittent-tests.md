@@ -46,11 +46,42 @@ relay from every pool, was wrong: all pings were answered. The relay's record ha
 between samples doubled although they were too small for any tunnel. Such a sample is now refreshed without backoff. When the
 relay joins after 5 minutes, a prototype of that fix cut the mean wait of 200 seeds from 326 s to 10 s.
 
+## A second search, after two more failures in CI
+
+Two further CI runs each failed one real-time test that had passed elsewhere. Starting from `5ce5325f`, these tests were read again and repeated
+on 7 cores, in 6 to 30 JVMs at once and beside up to 4 integration tests. CI has less than one JVM per core. The runs used the JUnit launcher, not Maven.
+
+| Tests | Runs of a class | Tests run | Failed |
+|---|---|---|---|
+| 61 classes of the router and the command, before the changes; the 21 with a network ran 24 times or more each | 736 | 5,049 | 4 |
+| Those 21 and 3 socket classes, after the changes | 776 | 5,829 | 0 |
+| 20 of the 21, with every key rotating between 50 s before and 300 s after the start | 342 | 2,302 | 0 |
+| 67 short classes, in random order in one JVM per module | 1,072 | 6,624 | 0 |
+| The 6 integration tests of `mvn verify`, 13 to 23 times each | 91 | 445 | 0 |
+| The testbed's 3 tests with sockets | 72 | 72 | 0 |
+
+The fourth row omits `SecretDisclosureTest`, which needs Maven's directory names. Three of the four failures came at the highest load, which the later runs did not quite reach.
+
+| Cause | Before | Fix | After |
+|---|---|---|---|
+| `ServiceRegistryTest` updated with a retired key as soon as a quorum had the withdrawal. A replica that has only the withdrawal's claim makes that update `UNAVAILABLE`, not `REJECTED`. The message shows this; it was not traced. | 2 of 30; 0 of 90 alone at a lower load | It waits until every replica has the withdrawal. | 0 of 86; 0 of 90 alone |
+| `BackupsTest` expected a lookup to time out as `UNAVAILABLE`. A starved router reports a timeout as `BUSY`. | 2 of 25 | It waits for `UNAVAILABLE`, and fails on any result but these two. | 0 of 86 |
+| Socket tests took ephemeral ports, which routers of other JVMs can take or still send to. | Not seen | They use `LoopbackPorts`. | |
+| `RouterHealthTest` waited only 3 s for SQLite's lock, and `HostConditionsTest` 5 s for a task. | Not seen | They wait for 60 s and 30 s. | |
+| The router's test JVMs start together, and the optimizing compiler took half of their CPU time: 13.8 s against 7.5 s in one run of `RouterTest`. | | They use only the first tier, in one JVM per two cores. | |
+| The two concurrent tests of `RemovalStormTest` kept 695 of 989 MiB live, with 59 full collections. | Not seen | The testbed's JVMs have 1.5 GiB. | Not measured |
+
+The first version of the first fix made six tests wait for every replica, and took up to 24 s each. We had assumed that a flood reaches all replicas at once.
+But the last relay uploads a small record to each of its targets, so nobody floods it, and the tunnel's first hop gets it only by reconciliation, within 40 s.
+
+Another guess was wrong too: a key's rotation, which 0.8% of service records span, changed no result.
+
 ## Checks of determinism
 
 | Check | Result |
 |---|---|
 | Random scenarios 1 to 80 in two JVMs, in opposite order and with different identity hash codes (`-XX:hashCode=3`) | The same event counts and reports. |
+| Scenarios 1 to 60 on `5ce5325f`, in the same way (`-XX:hashCode=0`) | The same event counts and counters. |
 | The seeded fuzz suite, twice | The same edges, features and corpus sizes for all six targets. |
 
 Simulated tests therefore change their result only with the code. Any change to messages or random draws does shift them, so
