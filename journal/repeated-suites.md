@@ -11,16 +11,16 @@ The runs used `5ce5325f` and two later commits, and include those before the cha
 | Suite | Runs | Failed |
 |---|---|---|
 | Schedules of `promise-check`, with the launcher's options | 13 | 3 |
-| Schedules of `promise-check`, with C1 only | 8 | 0 |
-| `demo` | 8 | 0 |
-| `examples` | 7 | 0 |
-| `host-faults` | 8 | 0 |
-| `lookup-burst` | 2 | 0 |
-| `monitoring` | 8 | 0 |
-| `multi-host` | 24 | 0 |
-| `network-document` | 14 | 0 |
-| `network-namespaces` | 14 | 0 |
-| `release-archive` | 8 | 0 |
+| Schedules of `promise-check`, with C1 only | 16 | 0 |
+| `demo` | 9 | 0 |
+| `examples` | 9 | 0 |
+| `host-faults` | 9 | 0 |
+| `lookup-burst` | 3 | 0 |
+| `monitoring` | 9 | 0 |
+| `multi-host` | 25 | 0 |
+| `network-document` | 16 | 0 |
+| `network-namespaces` | 15 | 0 |
+| `release-archive` | 9 | 0 |
 
 Most runs of `examples` and `network-document` skipped their Maven steps, and `promise-check` ran one schedule at a time.
 Counts of this size cannot exclude a failure rate of a few percent.
@@ -50,7 +50,7 @@ do not measure the gain. The other suites still run routers with the launcher's 
 ## What does not vary
 
 - Each suite installs its missing Debian packages under one lock. Suites with fixed ports have their own network namespaces, and routers run from a copy of the jar.
-- The simulator reads no real clock, and every scenario, model and fuzz target has a fixed seed and amount of work.
+- The simulator reads no real clock, and every scenario, model and fuzz target has a fixed seed and amount of work. Two runs of the fuzz targets `text` and `requests` had the same edges, features and corpus sizes.
 - A key's rotation time depends on the key, so no time of day is special. The quota check of `network-namespaces` counts again from zero if a month ends during its run.
 
 **Wrong guess.** `multi-host` declares a fixed 8 s for the restart of a host, and was the first suspect. It passed every run.
