@@ -67,6 +67,8 @@ final class RouterPublish extends Publish {
 
     /** No replica gets a version that a crash could take from this disk, so a higher one in the network proves a restore of the disk. */
     private void storeAfterVersionWrite(SignedRecord record) {
+        // The store of a replaced version would otherwise end the call during the write.
+        cancelOperation();
         pendingRecord = record;
         Runnable storeTask = () -> {
             if (record.equals(pendingRecord)) {

@@ -137,7 +137,7 @@ final class DirectoryFixture {
         return query(floodfill, new LookupQuery(key, VersionStamp.NONE).encode(), null);
     }
 
-    private DirectoryReply query(Router floodfill, byte[] payload, byte[] upload) {
+    DirectoryReply query(Router floodfill, byte[] payload, byte[] upload) {
         Request request = new Request(
                 List.of(new Request.Target(floodfill.contact, payload, false)), List.of(), 1, upload, true, 1000);
         Response response = awaitResult(callback -> clientRouter.channel.send(request, callback));
