@@ -9,6 +9,8 @@ import java.nio.file.StandardOpenOption;
 import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.hosting.PublishObserver;
 import net.redwater.netdb.router.config.PrivateFiles;
+import net.redwater.netdb.router.runtime.AsyncLogger;
+import org.slf4j.Logger;
 
 /**
  * Detects a restore of the whole data directory, which no file in it can show. Each version of the router's own record and of its run marker
@@ -16,6 +18,11 @@ import net.redwater.netdb.router.config.PrivateFiles;
  * highest one in a file, which covers a database that is lost or has failed its writes.
  */
 final class RestoreDetector implements AutoCloseable {
+    private static final Logger LOG = AsyncLogger.getLogger(RestoreDetector.class);
+
+    /** The file is padded with spaces to this length. */
+    private static final int FILE_BYTES = 20;
+
     private final Path file;
 
     /** The highest version that the earlier runs on this disk have sent, or 0 if that is unknown. */
@@ -39,6 +46,9 @@ final class RestoreDetector implements AutoCloseable {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 channel.truncate(0).force(true);
             }
+        }
+        if (Files.notExists(file) || Files.size(file) == 0) {
+            reserveSpace();
         }
     }
 
@@ -84,8 +94,27 @@ final class RestoreDetector implements AutoCloseable {
         long ownVersion = ownRecord.getVersion();
         long markerVersion = usesRunMarker ? runMarker.getVersion() : ownVersion;
         if (ownVersion != 0 && markerVersion != 0) {
-            PrivateFiles.replaceFile(file, Long.toString(Math.max(ownVersion, markerVersion)));
+            // A write in place needs no free space.
+            Files.writeString(
+                    file,
+                    padText(Long.toString(Math.max(ownVersion, markerVersion))),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.SYNC);
         }
+    }
+
+    /** On a full disk {@code state.db} misses versions that were sent. Without the file's version, the next start would report a restore. */
+    private void reserveSpace() {
+        try {
+            PrivateFiles.replaceFile(file, padText(""));
+        } catch (IOException exception) {
+            LOG.warn("Cannot reserve disk space for {}: {}", file, exception.toString());
+        }
+    }
+
+    private static String padText(String text) {
+        return text + " ".repeat(FILE_BYTES - text.length());
     }
 
     /** The highest version of one key in the network. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
@@ -36,6 +37,21 @@ class RestoreDetectorTest {
         assertThat(stopBeforeSave("", false)).isEmpty();
     }
 
+    @Test
+    void stopNeedsNoFreeDiskSpace() throws IOException {
+        Path file = Files.writeString(directory.resolve("last-stop"), "500");
+        RestoreDetector detector = new RestoreDetector(file, false);
+        BasicFileAttributes attributesAtStart = Files.readAttributes(file, BasicFileAttributes.class);
+        assertThat(Files.readString(file)).isBlank();
+
+        detector.close();
+
+        BasicFileAttributes attributesAtStop = Files.readAttributes(file, BasicFileAttributes.class);
+        assertThat(attributesAtStop.fileKey()).isEqualTo(attributesAtStart.fileKey());
+        assertThat(attributesAtStop.size()).isEqualTo(attributesAtStart.size());
+        assertThat(Files.readString(file).strip()).isEqualTo("500");
+    }
+
     private String stopBeforeSave(String previousText, boolean isFirstStart) throws IOException {
         Path file = Files.writeString(directory.resolve("last-stop"), previousText);
         CryptoSuite crypto = new StandardCryptoSuite();
@@ -49,6 +65,6 @@ class RestoreDetectorTest {
         try (RestoreDetector detector = new RestoreDetector(file, isFirstStart)) {
             detector.createObserver().signatureListener().accept(record);
         }
-        return Files.readString(file);
+        return Files.readString(file).strip();
     }
 }
