@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
+import net.redwater.netdb.core.client.OperationResult;
 import net.redwater.netdb.core.crypto.CryptoSuite;
 import net.redwater.netdb.core.crypto.StandardCryptoSuite;
 import net.redwater.netdb.core.record.NetworkParameters;
 import net.redwater.netdb.core.record.RouterIdentity;
+import net.redwater.netdb.core.record.RouterRecord;
 import net.redwater.netdb.core.record.SignedRecord;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +24,13 @@ class RestoreDetectorTest {
 
     @TempDir
     private Path directory;
+
+    private final CryptoSuite crypto = new StandardCryptoSuite();
+    private final RouterIdentity identity = RouterIdentity.derive(crypto, new byte[32]);
+    private final RouterRecord body =
+            new RouterRecord(identity.encryptionKeyPair().getPublicKey(), null, false, Map.of());
+    private final SignedRecord record =
+            SignedRecord.sign(crypto, NetworkParameters.createDefault(7), identity, SIGNED_VERSION, 1, body.encode());
 
     @Test
     void firstRunWritesTheSignedVersion() throws IOException {
@@ -52,16 +63,23 @@ class RestoreDetectorTest {
         assertThat(Files.readString(file).strip()).isEqualTo("500");
     }
 
+    @Test
+    @KnownIssue(bug = "1072", failure = "report of a restore")
+    void crashAfterAFailedVersionWriteIsNoRestore() throws IOException {
+        Path file = directory.resolve("last-stop");
+        new RestoreDetector(file, false).createObserver().signatureListener().accept(record);
+
+        try (RestoreDetector detector = new RestoreDetector(file, false)) {
+            detector.recordStoredVersion(SIGNED_VERSION - 1);
+
+            assertThat(detector.isRestoreProven(new OperationResult.Found(record, body, true)))
+                    .as("report of a restore")
+                    .isFalse();
+        }
+    }
+
     private String stopBeforeSave(String previousText, boolean isFirstStart) throws IOException {
         Path file = Files.writeString(directory.resolve("last-stop"), previousText);
-        CryptoSuite crypto = new StandardCryptoSuite();
-        SignedRecord record = SignedRecord.sign(
-                crypto,
-                NetworkParameters.createDefault(7),
-                RouterIdentity.derive(crypto, new byte[32]),
-                SIGNED_VERSION,
-                1,
-                new byte[0]);
         try (RestoreDetector detector = new RestoreDetector(file, isFirstStart)) {
             detector.createObserver().signatureListener().accept(record);
         }
