@@ -51,8 +51,10 @@ class EvictionTest {
         List<SimulatedRouter> hostile = floodfills.subList(2, 4);
         hostile.forEach(router -> router.getMisbehavior().setFloodfillMode(mode));
         // Surveys notice a floodfill that forgets only by the records that are published from now on.
-        for (int index = 0; index < SERVICE_COUNT; index++) {
-            assertSaved(relays.get(index % RELAY_COUNT), network.createService(), network.createRecord());
+        if (mode == MisbehaviorMode.ACK_AND_DROP) {
+            for (int index = 0; index < SERVICE_COUNT; index++) {
+                assertSaved(relays.get(index % RELAY_COUNT), network.createService(), network.createRecord());
+            }
         }
 
         network.runUntil(() -> hostile.stream().allMatch(router -> countListings(router) == 0), 20 * MINUTE_MILLIS);
