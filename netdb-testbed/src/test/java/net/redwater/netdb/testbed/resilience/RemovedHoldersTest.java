@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import net.redwater.netdb.core.client.OperationResult;
+import net.redwater.netdb.core.record.AuthorizedAddress;
+import net.redwater.netdb.core.record.ClientKey;
 import net.redwater.netdb.core.record.RecordType;
 import net.redwater.netdb.core.record.ServiceIdentity;
 import net.redwater.netdb.core.record.ServiceRecord;
@@ -28,23 +30,12 @@ class RemovedHoldersTest extends KeyLossTestBase {
         ServiceIdentity retiredKey = delegateKey();
         assertSaved(otherHost, retiredKey, network.createRecord());
         network.advanceTime(2000);
-        removeHoldersOfConfirmedSave(
-                delegateKey(),
-                List.of(
-                        listClosestJuniors().get(2),
-                        network.getSeniorReplicas(service.address()).get(0)));
+        removeHoldersOfConfirmedSave(delegateKey(), network.createRecord(), selectLiarsWithThreeSeats());
         network.advanceTime(REPAIR_MILLIS);
 
         assertUnconfirmedRepair(retiredKey);
 
-        List<SimulatedRouter> successors =
-                network
-                        .resolveContacts(reader.getNode()
-                                .getReplicas(service.address().getKey())
-                                .getMembers())
-                        .stream()
-                        .filter(replica -> !survivors.contains(replica))
-                        .toList();
+        List<SimulatedRouter> successors = listSuccessors();
         successors.forEach(SimulatedRouter::crash);
         successors.get(0).eraseDisk();
         successors.forEach(SimulatedRouter::start);
@@ -56,9 +47,7 @@ class RemovedHoldersTest extends KeyLossTestBase {
     @Test
     void repairAfterTwoRemovalsIsUnconfirmedUntilTheRetention() {
         assertSaved(host, service, network.createRecord());
-        survivors.addAll(network.getSeniorReplicas(service.address()).subList(6, 8));
-        survivors.addAll(listClosestJuniors().subList(0, 3));
-        loseAllButSurvivors();
+        loseAllButFiveSeats();
         lostReplicas.stream().skip(3).forEach(SimulatedRouter::crash);
         network.advanceTime(30_000);
         removeLostReplicas();
@@ -73,6 +62,41 @@ class RemovedHoldersTest extends KeyLossTestBase {
         assertThat(Outcome.of(reader.lookup(service.address()))).isEqualTo(Outcome.FOUND);
     }
 
+    /** A restart's gap has only the current groups as sources, in which a promoted survivor has a gap too. */
+    @Test
+    @KnownIssue(bug = "1061", failure = "repair by the key")
+    void fiveSeatsRepairAKeyAfterARestartOfTheSuccessors() {
+        assertSaved(host, service, network.createRecord());
+        loseAllButFiveSeats();
+        removeLostReplicas();
+        List<SimulatedRouter> successors = listSuccessors();
+        successors.forEach(SimulatedRouter::crash);
+        successors.forEach(SimulatedRouter::start);
+        network.advanceTime(REPAIR_MILLIS);
+
+        assertUnconfirmedRepair(service);
+    }
+
+    /** No surviving replica can show {@code otherHost} that the client has been removed. */
+    @Test
+    @KnownIssue(bug = "1060", failure = "lookup by the removed client")
+    void repairBesideLiarsAdmitsNoRemovedClient() {
+        ClientKey client = ClientKey.of(network.getCrypto().hash(new byte[1]));
+        ServiceRecord earlierBody =
+                network.createRecord().withAuthorizedClients(List.of(client.derivePublicKey(network.getCrypto())));
+        assertSaved(otherHost, service, earlierBody);
+        removeHoldersOfConfirmedSave(
+                service, earlierBody.withAuthorizedClients(List.of()), selectLiarsWithThreeSeats());
+        network.advanceTime(REPAIR_MILLIS);
+
+        otherHost.publish(service, earlierBody);
+        otherHost.publish(service, earlierBody);
+
+        assertThat(reader.lookup(new AuthorizedAddress(service.address(), client)))
+                .as("lookup by the removed client")
+                .isNotInstanceOf(OperationResult.Found.class);
+    }
+
     /** Two liars in both groups and the 4 replicas that miss the save make a read, from which the successors catch up. */
     @Test
     @KnownIssue(bug = "1000", failure = "confirmed record")
@@ -81,7 +105,7 @@ class RemovedHoldersTest extends KeyLossTestBase {
         List<SimulatedRouter> liars =
                 network.getSeniorReplicas(service.address()).subList(0, 2);
         assertThat(network.getClosestReplicas(service.address())).containsAll(liars);
-        SignedRecord savedRecord = removeHoldersOfConfirmedSave(service, liars);
+        SignedRecord savedRecord = removeHoldersOfConfirmedSave(service, network.createRecord(), liars);
         network.advanceTime(10_000);
 
         if (reader.lookup(service.address()) instanceof OperationResult.Found found && found.confirmed()) {
@@ -118,7 +142,8 @@ class RemovedHoldersTest extends KeyLossTestBase {
     }
 
     /** Saves a record that 2 replicas of each group miss and {@code liars} discard, and has all other replicas removed. */
-    private SignedRecord removeHoldersOfConfirmedSave(ServiceIdentity key, List<SimulatedRouter> liars) {
+    private SignedRecord removeHoldersOfConfirmedSave(
+            ServiceIdentity key, ServiceRecord body, List<SimulatedRouter> liars) {
         List<SimulatedRouter> missingReplicas =
                 new ArrayList<>(network.getSeniorReplicas(service.address()).subList(6, 8));
         missingReplicas.addAll(listClosestJuniors().subList(0, 2));
@@ -127,7 +152,7 @@ class RemovedHoldersTest extends KeyLossTestBase {
         loseAllButSurvivors();
         liars.forEach(liar -> liar.getMisbehavior().setFloodfillMode(MisbehaviorMode.ACK_AND_DROP));
         network.partitionRouters(missingReplicas);
-        OperationResult result = host.publish(key, network.createRecord());
+        OperationResult result = host.publish(key, body);
         assertThat(Outcome.of(result)).isEqualTo(Outcome.SAVED);
         lostReplicas.forEach(SimulatedRouter::crash);
         // The last relay repeats the store for replicas that have not confirmed it.
@@ -136,6 +161,27 @@ class RemovedHoldersTest extends KeyLossTestBase {
         liars.forEach(liar -> liar.getMisbehavior().setFloodfillMode(null));
         removeLostReplicas();
         return ((OperationResult.Saved) result).record();
+    }
+
+    private void loseAllButFiveSeats() {
+        survivors.addAll(network.getSeniorReplicas(service.address()).subList(6, 8));
+        survivors.addAll(listClosestJuniors().subList(0, 3));
+        loseAllButSurvivors();
+    }
+
+    private List<SimulatedRouter> selectLiarsWithThreeSeats() {
+        return List.of(
+                listClosestJuniors().get(2),
+                network.getSeniorReplicas(service.address()).get(0));
+    }
+
+    private List<SimulatedRouter> listSuccessors() {
+        return network
+                .resolveContacts(
+                        reader.getNode().getReplicas(service.address().getKey()).getMembers())
+                .stream()
+                .filter(replica -> !survivors.contains(replica))
+                .toList();
     }
 
     private List<SimulatedRouter> listClosestJuniors() {
