@@ -182,6 +182,7 @@ each decision; [docs](../docs) has the current ones. The design decisions come f
 - [Keeping CI's result a function of the commit](intermittent-tests.md)
 - [Repeated runs of the suites with real processes](repeated-suites.md)
 - [Testing an upgrade on the files of release 0.1.0](upgrade-fixture.md)
+- [An independent check of the release](release-check.md)
 - [Random histories of the hosting code](hosting-model.md)
 - [Checks as strict as the promises](narrower-excuses.md)
 
