@@ -19,6 +19,6 @@ the holders after 72 and 82 s. From then on 30 of 42 lookups were stale and conf
 No rule changes: `LateProofModelTest` already delivers proofs in every order.
 
 **Cost.** Up to about 3 queries a second from each isolated floodfill. Readers that found the saved version through provisional answers now get `UNAVAILABLE` once the proofs have arrived.
-With over 32 peers, the proofs take several rounds, and can come after the removal. It has not run on router processes.
+With over 32 peers, the proofs take several rounds, and can come after the removal. [A run on router processes](1073-holder-without-tokens.md) found a case that remains.
 
 **Test.** `ProvisionalAnswerTest.removalOfTheLastHolderGivesNoStaleAnswer`. The other tests of that class discard proofs, since those would let them pass without a reader's search.

@@ -38,3 +38,6 @@ Four router processes with 160,004 rows each, one run:
 | Then 40, left running | Healthy after 15 minutes, with the expired rows deleted; 3 of 3 found |
 
 **Cost.** Each start decodes the rows twice. A floodfill that exceeds its limit by one row now also refuses the renewals of the keys that fit. `StoreLimitsTest` has the three cases.
+
+**An independent check** overflowed 2 of 8 floodfill processes and saved a version. It then erased 2 others while the remaining 4 were paused, and raised the heap again. In one run, `promise-check` found no violation in 2,962 lookups and 72 publishes;
+12 and 3 of them were `BUSY`. By reading, an overflowed floodfill sends no rollback proofs either, so as a last holder it is out of reach in the sense of bug 22.

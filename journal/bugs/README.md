@@ -240,6 +240,7 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bugs 1070 to 1072: side effects of a router's durable versions (partly fixed)](1070-wait-for-a-version-write.md)
 - [Bug 1060: a repair beside a liar admits a removed client (open)](1060-repair-admits-removed-client.md)
 - [Bug 1061: five seats do not always repair a key (open)](1061-repair-with-five-seats.md)
+- [Bug 1073: a removed holder without later tokens does not end stale answers (open)](1073-holder-without-tokens.md)
 - [Bug 950: a primary without entry points hid the standby](950-drained-primary-hides-standby.md)
 - [Bug 1121: retried publishes keep processors full after a surge (open)](1121-publish-backlog.md)
 - [Bug 1122: a restart under load does not recover beside a slow host (open)](1122-restart-with-a-slow-host.md)

@@ -25,6 +25,7 @@ import net.redwater.netdb.testbed.driver.NodeCustomizer;
 import net.redwater.netdb.testbed.simulator.SimulatedNetwork;
 import net.redwater.netdb.testbed.simulator.SimulatedRouter;
 import net.redwater.netdb.testing.FailureRate;
+import net.redwater.netdb.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +136,36 @@ class ProvisionalAnswerTest {
         restored.assertNoStaleAnswer(reader, "lookup after the removal of the holder");
     }
 
+    @Test
+    @KnownIssue(bug = "1073", failure = "lookup after the return of the holder")
+    void holderThatLosesItsLinksAtTheSaveGivesNoStaleAnswerAfterItsReturn() {
+        deliversProofs = true;
+        // Among 8 floodfills, the holder is the observer of few others.
+        int floodfillCount = 8;
+        SimulatedNetwork network = startNetwork(floodfillCount, 2, 4);
+        SimulatedRouter host = network.getRouter(floodfillCount);
+        List<SimulatedRouter> replicas = network.getRouters().subList(1, floodfillCount);
+        ServiceIdentity service = network.createService();
+        assertSaved(host, service, network.createRecord());
+        network.advanceTime(45_000);
+        List<Integer> backupIds =
+                replicas.stream().map(SimulatedRouter::createBackup).toList();
+        RestoredNetwork restored = new RestoredNetwork(network, List.of(service), network.createRecord());
+        assertSaved(host, service, restored.secondBody);
+        host.crash();
+        failLinks(restored.getHolder(), replicas);
+        for (int index = 0; index < replicas.size(); index++) {
+            replicas.get(index).restoreBackup(backupIds.get(index));
+        }
+        replicas.forEach(SimulatedRouter::start);
+        SimulatedRouter reader = network.getRouter(floodfillCount + 1);
+        network.runUntil(() -> reader.getNode().getMembership().getTable().size() < floodfillCount, 180_000);
+        failedLinks.clear();
+        network.advanceTime(10_000);
+
+        restored.assertNoStaleAnswer(reader, "lookup after the return of the holder");
+    }
+
     private RestoredNetwork restoreAllButOneFloodfill() {
         return restoreAllButOneFloodfill(startNetwork(2, 4));
     }
@@ -179,8 +210,12 @@ class ProvisionalAnswerTest {
     }
 
     private SimulatedNetwork startNetwork(int minRttMillis, int maxRttMillis) {
+        return startNetwork(FLOODFILL_COUNT, minRttMillis, maxRttMillis);
+    }
+
+    private SimulatedNetwork startNetwork(int floodfillCount, int minRttMillis, int maxRttMillis) {
         return SimulatedNetwork.builder()
-                .floodfillCount(FLOODFILL_COUNT)
+                .floodfillCount(floodfillCount)
                 .linkRttMillis(minRttMillis, maxRttMillis)
                 .customizer(new NodeCustomizer() {
                     @Override
