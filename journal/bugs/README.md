@@ -237,9 +237,9 @@ One page per bug. [Known issues](../../docs/known-issues.md) lists those that ar
 - [Bug 961: a repair beside a liar gave stale answers that were confirmed](961-confirmed-answers-after-a-repair.md)
 - [Bug 1000: a catch-up beside two liars gives stale answers that are confirmed (open)](1000-catch-up-beside-liars.md)
 - [Bug 1001: five seats did not repair a key after a removal in two steps](1001-repair-after-two-removals.md)
-- [Bugs 1070 to 1072: side effects of a router's durable versions (partly fixed)](1070-wait-for-a-version-write.md)
 - [Bug 1060: a repair beside a liar admits a removed client (open)](1060-repair-admits-removed-client.md)
 - [Bug 1061: five seats do not always repair a key (open)](1061-repair-with-five-seats.md)
+- [Bugs 1070 to 1072: side effects of a router's durable versions (partly fixed)](1070-wait-for-a-version-write.md)
 - [Bug 1073: a removed holder without later tokens does not end stale answers (open)](1073-holder-without-tokens.md)
 - [Bug 950: a primary without entry points hid the standby](950-drained-primary-hides-standby.md)
 - [Bug 1121: retried publishes keep processors full after a surge (open)](1121-publish-backlog.md)
