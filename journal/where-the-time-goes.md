@@ -313,6 +313,11 @@ The hosts' counters for 400 to 450 s, against 300 to 350 s, give two leads that 
 
 58,530 of 442,185 audits failed, presumably those of the Sybils, but no floodfill was evicted.
 
+## Sixth cluster: faults of real machines
+
+**Questions.** Do lookups stay right and fast while whole machines are cut off, paused or lose their power at the peak? A killed process on one machine closes its sockets and keeps its unsynced writes, so it cannot show that.
+Do the latest changes of catch-up and repair end the lapses after a crash? The remaining 100 core-hours allow one run of `machine-faults.toml` on 64 machines of 4 cores, which is half of `redwater-limits.toml` with the same load per machine.
+
 ## What stands in the way, largest first
 
 1. **Aged Sybils beside hot keys** overload the region's replicas on one-core machines (bug 691). Start from the two leads above.
