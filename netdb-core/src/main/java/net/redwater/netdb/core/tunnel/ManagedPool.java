@@ -76,6 +76,9 @@ final class ManagedPool implements TunnelPool {
     private long verificationMillis = FirstHop.NEVER;
     private boolean closed;
 
+    /** Whether a response has arrived since a service's demand began. */
+    private boolean hasResponse;
+
     private final DecayingSum refusedBuilds;
     private final LeakyBucket lastRelayReplacements;
     private final Map<Contact, Long> disconnectionMillisByRelay = new BoundedMap<>(MAX_DISCONNECTED_RELAY_COUNT);
@@ -108,6 +111,7 @@ final class ManagedPool implements TunnelPool {
         Object key = new Object();
         demands.put(key, listener);
         if (wasIdle) {
+            hasResponse = false;
             expansionMillis = Long.MAX_VALUE;
             ranking.getTunnels().forEach(this::scheduleExpansion);
             scheduleMaintenance();
@@ -226,6 +230,7 @@ final class ManagedPool implements TunnelPool {
 
     /** All relays have admitted a request. The replies in its response must not affect the budget of builds (R12). */
     void recordResponse() {
+        hasResponse = true;
         budget.recordSuccess(OriginTunnel.ROUND_TRIP_DATAGRAM_COUNT);
     }
 
@@ -318,12 +323,24 @@ final class ManagedPool implements TunnelPool {
     /** A client has a tunnel on each sticky hop, so that it can use the bandwidth of all. */
     private int getMaxCount() {
         return Math.max(
-                kind.getMaxTunnelCount(),
+                kind.getMaxTunnelCount() + (needsSpareTunnel() ? 1 : 0),
                 kind == PoolKind.CLIENT ? context.firstHops().countStickyHops() : 0);
     }
 
     private int getTargetCount() {
-        return ranking.getWorkingPaths().size() >= kind.getTunnelCount() ? getMaxCount() : kind.getTunnelCount();
+        return ranking.getWorkingPaths().size() >= kind.getTunnelCount() || needsSpareTunnel()
+                ? getMaxCount()
+                : kind.getTunnelCount();
+    }
+
+    /** A relay that discards some cells lets probes pass, so its tunnel fails too late for the publish to await a replacement. */
+    private boolean needsSpareTunnel() {
+        return kind == PoolKind.SERVICE
+                && !hasResponse
+                && ranking.getTunnels().size() >= kind.getTunnelCount()
+                && ranking.countTunnels(health -> health == TunnelHealth.UNRELIABLE || health == TunnelHealth.SUSPECT)
+                        > 0
+                && context.mayStart(Priority.OPTIONAL);
     }
 
     private void retireTunnel(OriginTunnel tunnel) {
