@@ -225,8 +225,7 @@ public final class StoreOperation implements AttemptScheduler.Operation {
         boolean refused = solver.getQuery().workNonce() != 0
                 || getGroups().senior().stream().anyMatch(replies::isBusy);
         // A claim is small enough to afford that at once. A hedge mostly follows an attempt that awaits silent
-        // replicas, and
-        // need not wait as long for them.
+        // replicas, and need not wait as long for them.
         boolean isHedge = attempt.index() == 1 && context.lane().hasSlack();
         boolean uploadToAll = (responseCount > 0 || record.isClaim() || isHedge) && !refused;
         long roundTripMillis = attempt.tunnel().getRoundTripMillis();

@@ -62,6 +62,9 @@ final class AdmissionController implements Admission {
     /** Omitting optional work shortens the queue, so the decision must outlast the queue, or it would oscillate. */
     private static final long SLACK_HOLD_MILLIS = 5000;
 
+    /** A queue of 100 ms may be a stall or the start of a surge, so it suspends optional work only until it has been empty for this time. */
+    private static final long SLACK_SUSPENSION_MILLIS = 3 * SAMPLE_INTERVAL_MILLIS;
+
     private static final double MIN_PRESSURE_PROCESSOR_MILLIS = 3;
     private static final double MAX_PRESSURE_PROCESSOR_MILLIS = 40;
 
@@ -101,6 +104,7 @@ final class AdmissionController implements Admission {
     private long queuedAtMillis = Long.MIN_VALUE;
     private double meanLagMillis;
     private long slackFromMillis = Long.MIN_VALUE;
+    private long suspensionEndMillis = Long.MIN_VALUE;
     private long decidedAtMillis;
     private boolean sampling;
     private long sampleAtMillis;
@@ -118,7 +122,7 @@ final class AdmissionController implements Admission {
     public boolean mayStart(Priority priority) {
         if (priority == Priority.OPTIONAL) {
             updateDelays();
-            return decidedAtMillis >= slackFromMillis;
+            return decidedAtMillis >= Math.max(slackFromMillis, suspensionEndMillis);
         }
         if (priority == Priority.RETRY) {
             double pressure = getPressure();
@@ -236,6 +240,10 @@ final class AdmissionController implements Admission {
                 || uplinkDelay.getMillis() > SLACK_UPLINK_MILLIS) {
             queuedAtMillis = nowMillis;
             queuedMillis.addAmount((double) weightMillis, nowMillis);
+        }
+        if (lagMillis > MIN_LAG_MILLIS
+                && (pressureDelay.getMillis() > SLACK_PROCESSOR_MILLIS || nowMillis < suspensionEndMillis)) {
+            suspensionEndMillis = nowMillis + SLACK_SUSPENSION_MILLIS;
         }
         if (slackDelay.getMillis() > SLACK_PROCESSOR_MILLIS
                 || (nowMillis < slackFromMillis && meanLagMillis > SLACK_RETURN_LAG_MILLIS)

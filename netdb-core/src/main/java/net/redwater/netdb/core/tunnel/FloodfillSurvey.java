@@ -74,6 +74,9 @@ final class FloodfillSurvey {
     /** Drawn without replacement, so that a table of a few floodfills is covered within seconds. */
     private final Deque<Contact> pingQueue = new ArrayDeque<>();
 
+    /** Until this monotonic time a round is optional work (O2), so a router without slack pings a small table no more often than a large one. */
+    private long requiredRoundMillis = Long.MIN_VALUE;
+
     private long roundCount;
     private long quietUntilRound;
     private boolean outageAtLastSurvey;
@@ -137,12 +140,15 @@ final class FloodfillSurvey {
 
     private void handleTimer() {
         environment.scheduler().schedule(getIntervalMillis(), this::handleTimer);
-        if (membership.getTableState() == TableState.JOINING || !admission.mayStart(Priority.RETRY)) {
+        long startMillis = environment.clock().getMonotonicMillis();
+        if (membership.getTableState() == TableState.JOINING
+                || !admission.mayStart(Priority.RETRY)
+                || (isTableSmall() && startMillis < requiredRoundMillis && !admission.mayStart(Priority.OPTIONAL))) {
             return;
         }
         roundCount++;
+        requiredRoundMillis = startMillis + MIN_INTERVAL_MILLIS;
         List<Contact> targets = pollTargets();
-        long startMillis = environment.clock().getMonotonicMillis();
         sendPings(targets, silentTargets -> {
             if (silentTargets.isEmpty()) {
                 roundTrip.addSample(environment.clock().getMonotonicMillis() - startMillis);
