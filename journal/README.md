@@ -73,6 +73,7 @@ each decision; [docs](../docs) has the current ones. The design decisions come f
 - [Starting under load](cold-start.md)
 - [Compiler options on one core](compiler-options.md)
 - [Calls that ended after 10 s](late-calls.md)
+- [Optional work at the start of a surge](start-of-a-surge.md)
 - [Refusals after a surge](after-a-surge.md)
 - [Lookups that fail as a surge ends](calls-after-a-surge.md)
 - [A lookup waits instead of failing](congestion-window.md)

@@ -117,3 +117,4 @@ A second tunnel for every publish would add 8 datagrams. Building it only after 
 | The same with batches of 6 ms, and no wait for them at the last relay | 147 | 240 | 145 | 165 | 174 |
 
 **On full uplinks the regression is real, and open.** In `slow-uplink.toml` with seeds 531 and 532, `604155f5` failed 231 and 245 publishes, with the mode `drop`, and the code with the shorter hedge 364 and 383. Its violations were 123 and 99, and are now 7 and 57.
+On seed 531, `5ce5325f` failed 343, and 261 without batching, which is therefore most of the cause (bug 1040).

@@ -28,3 +28,16 @@ the origin to a floodfill on less evidence.
 
 No test shows this remainder. With 12 floodfills on the reader's side, crashing 1 or 2 last relays of its new tunnels failed no lookup in 16 seeds, since it builds several at once.
 [Bug 1147](1147-open-seeds.md) has a test of repeated crashes without a partition.
+
+## A publish whose two tunnels lose half of their cells
+
+Random seed 167 failed a publish on `a6b7d9e6`. Its first tunnel took 2.7 s, and 13 attempts through two tunnels got no response. Two relays discarded half of their cells, so probes passed and no tunnel failed until 2 s before the deadline.
+
+A service's pool now builds a third tunnel if it has had no response, one of its two has been suspect, and the router has slack. Floodfills cannot cause that, since a last relay sends its receipt without them (R12).
+
+| Failed publishes, in that scenario with 400 services for 300 s; seeds from 9001 and 9011 | Before | After |
+|---|---|---|
+| 2 such relays: of about 1,690 in each run | 0; 1; 0; 0 | 0; 0; 0; 0 |
+| 6 such relays and records of over 3,000 bytes: of about 1,680 | 7; 5; 3; 5 | 3; 3; 2; 2 |
+
+That halves these failures, and does not end them. Seed 167 passes, but it also passed after an unrelated change of timing. The test is `TunnelPoolTest.stallAddsAThirdServiceTunnelOnlyBeforeTheFirstResponse`.

@@ -46,6 +46,18 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void shortQueueSuspendsOptionalWorkUntilItIsEmpty() {
+        runWithLag(20, 150);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isFalse();
+
+        runWithLag(4, 1000);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isFalse();
+
+        runWithLag(0, 150);
+        assertThat(loadControl.mayStart(Priority.OPTIONAL)).isTrue();
+    }
+
+    @Test
     void smallStandingQueueEndsOptionalWorkForFiveSecondsAndRefusesNothingElse() {
         runWithLag(20, 1000);
 

@@ -178,6 +178,25 @@ class TunnelPoolTest {
     }
 
     @Test
+    void stallAddsAThirdServiceTunnelOnlyBeforeTheFirstResponse() {
+        assertThat(countServiceTunnelsAfterStall(false)).isEqualTo(3);
+        assertThat(countServiceTunnelsAfterStall(true)).isEqualTo(2);
+    }
+
+    private int countServiceTunnelsAfterStall(boolean hasResponse) {
+        TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
+        pool.addDemand(() -> {});
+        fixture.scheduler.advanceTime(2_000);
+        OriginTunnel tunnel = (OriginTunnel) pool.getTunnels().get(0);
+        if (hasResponse) {
+            fixture.awaitResponse(tunnel, fixture.createRequest());
+        }
+        tunnel.getMonitor().handleStall();
+        fixture.scheduler.advanceTime(2_000);
+        return pool.getAllTunnels().size();
+    }
+
+    @Test
     void demandBeforeAnyRelayIsKnownIsServedPromptly() {
         fixture = new TunnelTestNetwork(0);
         TunnelPool pool = fixture.origin.manager.createPool(PoolKind.SERVICE);
