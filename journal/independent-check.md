@@ -399,6 +399,58 @@ beside other heavy jobs, schedules have failed with late or failed calls.
 The 10 schedules that `.ci/suites/promise-check` omits ran once on `0e51d84e`, 3 at a time on 24 cores that other heavy jobs shared. They had no wrong answer or lost record in 264,091 lookups and 14,305 publishes.
 `overload` **failed** with 14 of 48,940 calls that took over 10 s, and the other 9 passed.
 
+## The ten schedules outside CI, on the last commits
+
+**All 24 runs passed, and none was repeated.** A model that wrote none of the code ran them with `--jobs 3` and the launcher's own JVM options, on 16 cores that other jobs shared.
+All ten ran on `c4bfcfe2` with seed 1080 and on `9c3741fa` with seed 1081. Four ran on `f78570e9`, which changes the tunnels of a publish and the admission of optional work, with seed 1082.
+Each cell has the runs in that order. Lookups are of services and routers. A failed call is `BUSY` or `UNAVAILABLE`; all were outside the preconditions.
+
+| Schedule | Publishes | Failed | Lookups | Failed | Slowest call, s |
+|---|---|---|---|---|---|
+| `removed-replicas` | 2,096; 2,084 | 80; 113 | 58,799; 58,633 | 718; 735 | 9.36; 9.38 |
+| `lost-disks` | 1,110; 1,102 | 94; 97 | 36,577; 36,489 | 163; 153 | 9.41; 9.36 |
+| `hidden-saves` | 1,107; 1,109 | 74; 75 | 34,670; 35,534 | 102; 102 | 9.32; 9.33 |
+| `clock-steps` | 1,581; 1,547 | 0; 0 | 43,688; 44,066 | 891; 979 | 1.86; 4.21 |
+| `kills` | 1,251; 1,250; 1,264 | 8; 8; 8 | 31,867; 35,690; 35,070 | 17; 17; 17 | 9.34; 9.31; 9.33 |
+| `restores` | 1,237; 1,239 | 10; 9 | 30,324; 30,807 | 17; 17 | 9.32; 9.31 |
+| `partitions` | 1,472; 1,455; 1,493 | 54; 45; 29 | 34,735; 37,487; 33,261 | 114; 114; 144 | 9.32; 9.33; 9.32 |
+| `removal` | 1,635; 1,692; 1,874 | 0; 0; 0 | 60,599; 63,372; 61,416 | 0; 0; 0 | 9.07; 7.45; 1.69 |
+| `overload` | 1,154; 1,189; 1,160 | 17; 11; 12 | 78,434; 88,688; 85,621 | 207; 233; 206 | 9.69; 9.89; 9.71 |
+| `forgeries` | 1,346; 1,342 | 0; 0 | 40,085; 40,948 | 0; 0 | 3.01; 2.97 |
+| Total | 13,989; 14,009; 5,791 | 337; 358; 49 | 449,778; 471,714; 215,368 | 2,229; 2,350; 367 | 9.69; 9.89; 9.71 |
+
+Another 10,089 of the 1,170,649 calls got no reply from the API, in the three schedules that kill their callers.
+
+The margins are small. The slowest call was 0.11 s below the limit. In the first run of `removal`, with only 2 floodfills cut off, two publishes took 9.1 s of their 9.3 s, as on `22e01853`.
+
+### What no schedule checks
+
+The [earlier list](#promises-that-the-tool-does-not-check) still holds, except that the content, expiry and freshness of router records are now checked.
+
+| Not checked on real processes by this tool | Consequence |
+|---|---|
+| The result of a router's own publish | [Bug 1070](bugs/1070-wait-for-a-version-write.md) was in `c4bfcfe2`, and all ten schedules passed. |
+| Replicas that acknowledge and discard | `forgeries` only edits stored rows, so no schedule can show bug 1000. |
+| A full store, and a rotation under overload | `overload` limits only the bandwidth. |
+
+No test or schedule has the size of the requirements; only the runs on real machines do.
+
+### The shortened manual, and the tests that were made reliable
+
+`75076aa9` and `ea486257` changed no promise, precondition or rule of the guarantees and the architecture. Five known issues became inherent limits; the guarantees had excepted them before.
+The threat model had lost its statement that a withdrawal erases the key, which is restored. The README promised confirmed answers without their open bugs, and now refers to them.
+
+| Change | Compared with before |
+|---|---|
+| `ProxyRangeTest`, `WeakReadTest` | Each fails if its fix is removed. |
+| `HostConditionsTest`, 30 s instead of 5 | As strict: a blocked loop would never run the task. |
+| The full-disk check, the console's count, reserved ports, `RouterHealthTest`, `EvictionTest`, forks and heaps | The assertions are as strict. |
+| `BackupsTest` | It tolerates `BUSY` before the required `UNAVAILABLE`. Any answer still fails it. |
+| `ServiceRegistryTest` | It no longer updates while a replica lacks the withdrawal. No result is promised for that but a failure. |
+| `RestartScheduleTest` | Narrower: a later run that stops before its marker is saved leaves no evidence. The row of bug 16 now says so. |
+| `RestoredStateTest` | The expected failure of bug 16 is gone. Its replacement makes the router sign after the snapshot; without that, the loss is still not reported. |
+| C1 only, in `netdb-router`'s tests and the `promise-check` suite | No check changed, but those no longer run code that C2 compiled. The runs above did. |
+
 ## Limits of the tool
 
 It measures no load, so schedules can fail with late or failed calls on a busy machine. It does not cover hostile code, Sybils, new routers, suspends, link latency, the goodput floor, anonymity or scale. SIGKILL keeps the page cache, so a missing
