@@ -166,3 +166,45 @@ answer and no lapse. [The journal](where-the-time-goes.md#500-one-core-machines-
 | Aged Sybils | 541; 2,425 | 1,317 | 10,834; 3,421 |
 
 The target of 1,000 ms and no failure is **missed**. A lookup took 30.0 datagrams and 8,565 bytes. 1,127 failed or late calls were violations.
+
+## The final code beside `e02cbef9` and 0.1.0
+
+The scenario is half of `redwater-ratios.toml` on real sockets: the same file with `routers = 3000`, `floodfills = 125`, `services = 7500`, `lookups_per_second = 2000` and
+`seed = 4501`, which was not used for tuning. The old commits have the modes `drop` and `stall` for its `evasive_drop` and `evasive_stall`. They do not audit, so the silent floodfills stay listed in
+all three; the new code evicted none. Each commit ran with its own launcher:
+
+```sh
+NETDB_JAVA_OPTS='-Xms16g -Xmx16g' taskset -c 0-15 ./netdb scenario run half.toml --out report
+```
+
+Each series alternated its two commits on an otherwise idle virtual machine of its own, so compare only within a series. The rows are all runs, in their order. Each measured about 59,900 lookups and 540 publishes.
+**No call failed, and no run had a violation**; the checker of 0.1.0 has 6 of today's 11 kinds. All three commits compute the latencies and costs alike. A bare round trip through a random tunnel has a p99 of 674 ms.
+
+| Commit | Lookup p50; p99; p99.9, ms | Datagrams per lookup | Bytes per lookup | CPU per lookup, µs | Publish p50; p99, ms | CPU of the whole run, s |
+|---|---|---|---|---|---|---|
+| `e02cbef9` | 472; 727; 922 | 28.03 | 6,567 | 2,805 | 934; 1,602 | 892 |
+| `c4bfcfe2` | 451; 673; 877 | 28.01 | 7,057 | 2,579 | 991; 1,679 | 811 |
+| `e02cbef9` | 470; 724; 940 | 28.12 | 6,580 | 2,507 | 966; 1,632 | 802 |
+| `c4bfcfe2` | 452; 677; 866 | 28.06 | 7,056 | 2,824 | 989; 1,848 | 900 |
+| `e02cbef9` | 473; 729; 921 | 28.06 | 6,573 | 3,207 | 944; 1,776 | 932 |
+| `c4bfcfe2` | 452; 678; 873 | 28.13 | 7,074 | 2,788 | 998; 1,760 | 773 |
+| **Ratio of the medians** | 0.96; **0.93**; 0.95 | **1.00** | **1.07** | **0.99** | 1.05; 1.08 | 0.91 |
+
+| Commit | Lookup p50; p99; p99.9, ms | Datagrams per lookup | Bytes per lookup | CPU per lookup, µs | Publish p50; p99, ms | CPU of the whole run, s |
+|---|---|---|---|---|---|---|
+| 0.1.0 (`a3fc785`) | 484; 737; 1,007 | 35.33 | 7,455 | 2,795 | 955; 1,650 | 733 |
+| `9c3741fa` | 450; 675; 862 | 28.04 | 7,064 | 2,603 | 986; 1,719 | 820 |
+| 0.1.0 | 483; 727; 996 | 35.29 | 7,446 | 2,516 | 940; 1,698 | 647 |
+| `9c3741fa` | 453; 670; 831 | 28.04 | 7,059 | 2,664 | 1,002; 1,764 | 816 |
+| 0.1.0 | 484; 736; 996 | 35.39 | 7,458 | 2,857 | 952; 1,808 | 696 |
+| `9c3741fa` | 451; 675; 884 | 28.06 | 7,076 | 2,643 | 997; 1,839 | 841 |
+| **Ratio of the medians** | 0.93; **0.92**; 0.86 | **0.79** | **0.95** | **0.95** | 1.05; 1.04 | 1.18 |
+
+- **The p99** is 7 and 8% lower, and equals that of a bare round trip.
+- **Bytes** are 7% above those of `e02cbef9`. The whole increase is on the links of tunnels: 9,369 KB/s instead of 8,396.
+- **CPU per lookup shows no gain**: both new medians lie within the old commit's range. The [target](cpu-flat-profile.md) of 0.6 of `e02cbef9` is **missed**. The figure includes the testbed, and only the new one
+  [traces paths](tracing.md), which took about 6% when it was measured.
+- **A whole run takes 18% more CPU time than with 0.1.0**, outside that commit's range. That column is the machine's CPU time from the JVM's start to the report. The excess lies outside the measured 30 s, and we did not profile it.
+- **The median publish** is 5% slower than with either old commit.
+
+Commits after `9c3741fa` were not compared.
