@@ -318,10 +318,43 @@ The hosts' counters for 400 to 450 s, against 300 to 350 s, give two leads that 
 **Questions.** Do lookups stay right and fast while whole machines are cut off, paused or lose their power at the peak? A killed process on one machine closes its sockets and keeps its unsynced writes, so it cannot show that.
 Do the latest changes of catch-up and repair end the lapses after a crash? The remaining 100 core-hours allow one run of `machine-faults.toml` on 64 machines of 4 cores, which is half of `redwater-limits.toml` with the same load per machine.
 
+One run of `f78570e9`; the machines were held for 68 core-hours. No answer was wrong, and no acknowledged record was lost. The setup ended on half of the hosts and on 90% at 118 s, and on the last at 126 s.
+
+| From s | Phase | Successes: p50; p99 | Times the limit of 673 ms | Echoes' p99 | Failed lookups | Median machine: computing; kernel; idle, percent | Worst machine's idle time |
+|---|---|---|---|---|---|---|---|
+| 0 | Peak | 510; **819** | 1.22 | 729 | 125, on the machines that were cut off as it ended | 26; 25; 41 | 11 |
+| 50 | 3 machines are cut off for 20 s | 518; 1,778 | 2.64 | 2,079 | 15,380 | 27; 26; 40 | 14 |
+| 90 | 3 are paused for 20 s | 524; 10,682 | 15.9 | 7,983 | 7,684 | 27; 26; 40 | 15 |
+| 130 | 3 lose their power, and restart after 12 s | 524; 1,532 | 2.28 | 7,107 | 3,465 | 29; 27; 35 | 16 |
+| 190 | 6,000 a second ask for one cold key | 545; 1,049 | 1.56 | 721 | 0 | 27; 26; 39 | 18 |
+| 230 | Twice the peak | 627; 1,630 | 2.42 | 1,106 | 0 | 41; 34; 19 | 9 |
+| 260 | Three times: 59,256 succeed a second | 1,516; 5,898 | 8.76 | 2,736 | 1.3% | 51; 31; 9 | 4 |
+| 285 | Peak | 528; 1,622 | 2.41 | 762 | 7 | 26; 27; 42 | 18 |
+| 320 | A tenth of the routers has crashed | 522; **1,516** | 2.25 | 738 | 0.13% | 25; 26; 41 | 14 |
+
+The rest of a machine's time is 2% of disk waits and 3 to 7% of stolen time, which reached 47% on the worst.
+
+| Mean ms of the slowest 1%, with failures | Peak | Crowd | Twice the peak | After the crash |
+|---|---|---|---|---|
+| Link delay | 433 | 447 | 404 | 357 |
+| The real network, queues and late timers | 76 | 50 | 251 | 51 |
+| Further attempts after a response; after silence | 27; 172 | 210; 67 | 480; 429 | 1,684; 437 |
+| The wait for the quorum, the last relay's timeout and cell repair | 282 | Over 169 | 292 | Over 201 |
+| Proxies' batches and attestations | 22 | 275 | 32 | 616 |
+| Sum, with smaller parts | 1,059 | 1,330 | 1,933 | 3,495 |
+
+- **The faults of whole machines stayed on those machines.** On the other 55 no lookup failed, and the median one had a p99 of 1,057, 922 and 1,008 ms in the three phases; the worst had 1,376. The network's p99 was below 1 s within 10 s of the end of the partition and of the pause.
+- **The returning machines were slow.** After its power loss a host took 18 s to start its 470 routers, which we gave the checker as the end of that fault, and it failed calls for about 10 s more. The examples of the 1,842 violations that we read
+  are all calls of those 9 machines: 1,280 are publishes, 286 lookups and 276 late results. A further 58,804 failed calls were excused, 19,531 by overload.
+- **After the crash** the p99 is 2,965 ms for 5 s, and 1,500 to 2,250 until 85 s after it. It then rises to 2,600 to 3,850 ms for 30 s, which we did not trace, and is about 900 from 115 s on. Over 20 lookups a second still failed at the end, 250 s after the crash, and 7 services lapsed.
+- **After three times the peak** the p99 stayed above 1,380 ms for all 35 s until the crash, although the echoes were normal.
+- The run has half the floodfills of `redwater-limits.toml`, another seed and other machines, so it does not show what the latest changes gain.
+
 ## What stands in the way, largest first
 
-1. **Aged Sybils beside hot keys** overload the region's replicas on one-core machines (bug 691). Start from the two leads above.
-2. **After a crash,** the p99 is about 1.9 s until the removals. About 1,000 ms of its tail is the first attempt on a dead tunnel, and 500 a read that needs a second tunnel. Keys without a quorum fail for about 4 minutes, and a renewal that is due then lapses.
+1. **Aged Sybils beside hot keys** overloaded the region's replicas on one-core machines (bug 691). [Its cause](bugs/691-late-proxies.md) is partly removed, which only the simulator has shown.
+2. **After a crash,** the p99 is 1.5 to 1.9 s until the removals. About 1,000 ms of its tail is the first attempt on a dead tunnel, and 500 a read that needs a second tunnel. Keys without a quorum fail for about 4 minutes, and a renewal that is due then lapses.
 3. **Stalling and full hosts.** Outside those two cases and three times the peak, the p99 is 0.9 to 1.3 times that of bare echoes, except for 25 s after an overload. [An oracle for the choice of tunnels](stalling-hosts.md) would gain only about 40 ms.
 4. **A sudden crowd** saturates a few machines, which doubles the echoes' p99 too.
 5. **CPU:** the network saturates near 118,000 lookups a second. Our event loops are about half of a machine's busy time, and [their profile is flat](cpu-flat-profile.md). Most of the rest is the tunnelled network, which only fewer datagrams relieve.
+6. **A placement with many silent floodfills.** `peak.toml` with seed 701 has 5 among the 8 closest of some keys. 3.2% of its results are unconfirmed and need further tunnels, so its p99 is 1,401 ms, against 680 on seeds 702 and 703. Only audits end that, and these floodfills pass them.

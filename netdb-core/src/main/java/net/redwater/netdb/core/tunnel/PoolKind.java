@@ -12,7 +12,8 @@ public enum PoolKind {
     /**
      * Builds one tunnel when demand begins, and one on the other first hop if the demand outlasts a usual publish. It holds
      * no tunnel or timer without demand. A tunnel lasts for one failing publish: retries keep up the demand, so two last
-     * relays that discard stores would otherwise be kept until the record lapsed.
+     * relays that discard stores would otherwise be kept until the record lapsed. A third tunnel is added
+     * if one is suspect before the first response.
      */
     SERVICE(2, 2, 12_000),
     /** What a service's pool becomes on a path that is too slow for builds on demand. A renewal's retries outlast a tunnel. */
